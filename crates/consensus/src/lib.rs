@@ -26,6 +26,7 @@ mod pool;
 mod relay;
 mod replay;
 pub mod reservation;
+mod saturation;
 mod set_sizes;
 mod settings;
 mod status;

@@ -5,6 +5,7 @@ use crate::listing_window::{ListingWindow, SetBudget};
 use crate::message::InputSet;
 use crate::peers::{Peers, find_third_highest};
 use crate::pool::{Pool, Share};
+use crate::saturation::Saturation;
 use crate::set_sizes::SetSizes;
 use crate::timing::{MAX_TICK_INTERVAL, TARGET_LATENCY, TICKS_IN_FLIGHT};
 use crate::{Limits, MAX_SET_INPUTS, Micros, SECOND, Settings};
@@ -15,6 +16,7 @@ pub(crate) struct Lister {
     pub(crate) pool: Pool,
     pub(crate) window: ListingWindow,
     pub(crate) set_sizes: SetSizes,
+    pub(crate) saturation: Saturation,
     /// Inputs that enter the pool later in this poll, while other threads apply a tick.
     pub(crate) arrivals: InputList,
     listed_at: Micros,
@@ -42,6 +44,7 @@ impl Lister {
             ),
             window: ListingWindow::default(),
             set_sizes: SetSizes::default(),
+            saturation: Saturation::new(Limits::new(&roster).max_set_inputs),
             arrivals: InputList::default(),
             listed_at: 0,
             listed_tick: 0,
@@ -143,6 +146,9 @@ impl Lister {
         } else {
             self.backlog_duration += interval;
         }
+        let has_backlog = self.backlog_duration > 0 || self.pool.find_oldest_shed_time().is_some();
+        let input_count = inputs.get_input_count().unwrap_or(0) as u64;
+        (self.saturation).record_set(interval, input_count, has_backlog);
         let shed_count = std::mem::take(&mut self.pool.shed_count);
         self.shed_count += if self.is_overloaded() { shed_count } else { 0 };
         inputs

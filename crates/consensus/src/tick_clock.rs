@@ -24,6 +24,9 @@ const PACE_RISE_DIVISOR: Micros = 8;
 const PACE_FALL_FACTOR: Micros = 4;
 /// The extension of the hop bound decays over about this many heartbeats.
 const EXTENSION_WEIGHT: Micros = 256;
+/// At the capacity the hop bound falls over about this many heartbeats. The links drain while a tick
+/// stalls, and the sets that follow it would be late by a bound that was measured meanwhile.
+const SATURATED_BOUND_WEIGHT: Micros = 256;
 /// An extension adds this fraction of the bound, so 3 latencies reach its limit.
 const EXTENSION_DIVISOR: Micros = 4;
 /// The extension that doubles the bound.
@@ -59,6 +62,8 @@ pub(crate) struct TickClock {
     pub(crate) queued_batch_count: u64,
     /// The interval that [`crate::pace::Pace`] has chosen.
     pub(crate) paced_interval: Micros,
+    /// See [`crate::saturation`].
+    pub(crate) is_saturated: bool,
     pub(crate) interval: Micros,
     /// The current tick lasts `interval` times 2 to this power.
     doubling_count: u64,
@@ -83,6 +88,7 @@ impl TickClock {
             extension: 0,
             excess_round_trip: 0,
             extended_tick: 0,
+            is_saturated: false,
             queued_batch_count: 0,
             paced_interval: settings.min_tick_interval_us,
             interval: settings.min_tick_interval_us,
@@ -210,7 +216,12 @@ impl TickClock {
             (FULL_EXTENSION * excess_bound / quorum_bound.max(1)).min(FULL_EXTENSION);
         self.extension =
             (self.extension - self.extension.div_ceil(EXTENSION_WEIGHT)).min(max_extension);
-        self.own_hop_bound = quorum_bound + quorum_bound * self.extension / FULL_EXTENSION;
+        let min_bound = match self.is_saturated {
+            true => self.own_hop_bound - self.own_hop_bound / SATURATED_BOUND_WEIGHT,
+            false => 0,
+        };
+        self.own_hop_bound =
+            (quorum_bound + quorum_bound * self.extension / FULL_EXTENSION).max(min_bound);
         let bounds = list_sorted(self.own_hop_bound, &|_, heartbeat| {
             heartbeat.hop_bound_us.into()
         });

@@ -19,7 +19,16 @@ impl History {
     }
 
     /// Takes fetched `batches`, each the parent of the one before it, as far as they are missing.
-    pub(crate) fn add_ancestors(&mut self, batches: Vec<Arc<Batch>>, outbox: &mut Outbox) {
+    pub(crate) fn add_ancestors(
+        &mut self,
+        now: Micros,
+        sender: ReplicaId,
+        batches: Vec<Arc<Batch>>,
+        outbox: &mut Outbox,
+    ) {
+        if let Some(first) = batches.first() {
+            self.fetcher.record_response(now, sender, first.id().height);
+        }
         for batch in batches {
             if self.chain.is_missing(&batch.id()) {
                 self.add_batch(batch, outbox);

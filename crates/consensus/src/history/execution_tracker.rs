@@ -1,7 +1,7 @@
 //! The progress of execution. Ordering never waits for it, except to learn of new keys.
 
-use crate::Micros;
 use crate::timing::SILENCE_TIMEOUT;
+use crate::{Micros, SECOND};
 use vumara_protocol::{BatchId, Checkpoint};
 
 /// A restore waits for the batches that execution was given, so they take about
@@ -12,6 +12,8 @@ const RESTORED_BYTES_PER_US: u64 = 10;
 /// A replica that could execute instead waits this multiple of a transfer's duration before the
 /// next one, and so fetches and restores for at most a fifth of the time.
 const TRANSFER_PAUSE_FACTOR: Micros = 4;
+/// Each transfer also writes a snapshot and loads the peers, which its duration does not show.
+const MIN_TRANSFER_INTERVAL: Micros = SECOND;
 const BATCH_DURATION_WEIGHT: Micros = 32;
 
 /// Why the executed state cannot be trusted.
@@ -86,7 +88,10 @@ impl ExecutionTracker {
     }
 
     pub(crate) fn record_restored(&mut self, now: Micros, batch: BatchId) {
-        self.transfer_paused_until = now + TRANSFER_PAUSE_FACTOR * self.get_fetch_duration(now);
+        if let Some(started_at) = self.fetch_started_at {
+            let pause = TRANSFER_PAUSE_FACTOR * self.get_fetch_duration(now);
+            self.transfer_paused_until = (now + pause).max(started_at + MIN_TRANSFER_INTERVAL);
+        }
         (self.executed, self.busy_since) = (batch, now);
     }
 

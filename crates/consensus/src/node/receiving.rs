@@ -17,6 +17,7 @@ use crate::tick::Tick;
 use crate::timing::{
     FIRST_TICK, MAX_LEAD_TICKS, PERIOD_TICKS, SILENCE_TIMEOUT, VOTE_LIFETIME, WINDOW_TICKS,
 };
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use vumara_protocol::frame::MAX_LINK_BYTES;
 use vumara_protocol::{
@@ -156,8 +157,13 @@ impl Node {
         }
         let peers_tick = self.get_peers_applied_tick(now);
         tick <= peers_tick.saturating_add(MAX_LEAD_TICKS)
-            && (tick <= applied_tick + 2 * WINDOW_TICKS
-                || tick.saturating_add(2 * PERIOD_TICKS) > peers_tick)
+            && !self.find_bypassed_ticks(now).contains(&tick)
+    }
+
+    /// Returns the ticks that a replica that is far behind will skip with the next certificate.
+    pub(super) fn find_bypassed_ticks(&self, now: Micros) -> RangeInclusive<u64> {
+        let last_tick = (self.get_peers_applied_tick(now)).saturating_sub(2 * PERIOD_TICKS);
+        self.ledger.get_applied_tick() + 2 * WINDOW_TICKS + 1..=last_tick
     }
 
     fn handle_set(
@@ -496,7 +502,8 @@ impl Node {
                     .try_for_each(|vote| self.handle_checkpoint_vote(now, sender, vote))
             }
             Response::Ancestors(batches) => {
-                self.history.add_ancestors(batches, &mut self.outbox);
+                self.history
+                    .add_ancestors(now, sender, batches, &mut self.outbox);
                 Ok(())
             }
             Response::FinalBatches { .. } => Err("a response for observers"),

@@ -6,8 +6,8 @@ use crate::outbox::Deferred;
 use crate::peers::{ReplicaList, find_third_highest};
 use crate::tick::{Context, Role, Tick};
 use crate::timing::{
-    ANSWER_TIMEOUT, HEARTBEAT_INTERVAL, MAX_EXECUTION_LAG, MAX_OPEN_TICKS, TICKS_IN_FLIGHT,
-    WINDOW_TICKS, compute_repair_interval, compute_stall_timeout,
+    ANSWER_TIMEOUT, HEARTBEAT_INTERVAL, MAX_EXECUTION_LAG, MAX_OPEN_TICKS, SILENCE_TIMEOUT,
+    TICKS_IN_FLIGHT, WINDOW_TICKS, compute_repair_interval, compute_stall_timeout,
 };
 use crate::{Action, LogRecord, Micros, RelayCommand};
 use std::sync::Arc;
@@ -177,7 +177,9 @@ impl Node {
         }
         (self.pace).record_voters(applied_tick, self.peers.find_voters(now));
         (self.pace).accelerate_through(self.history.find_last_key_change_tick());
-        self.clock.paced_interval = self.pace.choose_interval(now, applied_tick);
+        self.clock.paced_interval = (self.pace.choose_interval(now, applied_tick))
+            .max(self.lister.saturation.compute_min_interval());
+        self.clock.is_saturated = self.lister.saturation.is_saturated();
     }
 
     fn send_heartbeats(&mut self, now: Micros) {
@@ -272,6 +274,7 @@ impl Node {
     }
 
     pub(super) fn advance_ticks(&mut self, now: Micros, live: &[ReplicaId]) {
+        let bypassed_ticks = self.find_bypassed_ticks(now);
         let mut context = Context {
             now,
             identity: &self.identity,
@@ -286,6 +289,10 @@ impl Node {
             deadline: Micros::MAX,
         };
         self.ticks.advance_due_ticks(now, |number, tick| {
+            // The heartbeats within a backlog make each of its ticks look current when it is read.
+            if bypassed_ticks.contains(&number) {
+                return now + SILENCE_TIMEOUT;
+            }
             context.role = match number >= self.first_key_tick {
                 true => self.participation.get_role(number),
                 false => Role::Observer,
@@ -334,7 +341,8 @@ impl Node {
                 self.outbox.wake_at(now);
             }
         }
-        if self.participation.is_admitted() {
+        // An answer tells devices and operators that this replica can replace another.
+        if self.participation.is_admitted() && !self.lacks_vote_history() {
             self.cursors.min_reply_height.get_or_insert(tip_height);
         }
     }
