@@ -1,15 +1,15 @@
-# Three simulations fail under the new dispatcher workload
+# Three simulations failed under the new dispatcher workload
 
-Open, and not traced. The simulator's dispatchers now send serials and yield orders, which changes every run's random stream and timing. Since then,
-three tests fail with their limits and seeds unchanged. They are expected failures until their causes are fixed.
+The simulator's dispatchers began to send serials and yield orders, which changed every run's random stream. Three tests and one new seed then failed.
+A model traced each. None was caused by the workload.
 
-| Test | Result |
-|---|---|
-| `seed_with_an_exclusion_under_a_raised_hop_bound_keeps_the_deadline` | A sensor waits over 1 s after five replicas are ready. |
-| `slow_replica_transfers_at_most_one_snapshot_a_second` | 4 transfers, where 3 are allowed |
-| `reports_keep_the_deadline_3_s_after_an_overload_of_the_links` | Reports wait 5.1 s. [Other seeds](bug-link-overload-misses-deadline.md) already did at b7aab04. |
+| Test or seed | Cause | Outcome |
+|---|---|---|
+| `slow_replica_transfers_at_most_one_snapshot_a_second` | No rule implied the limit: 3 of 9 seeds had 4 transfers. | [Fixed](bug-slow-replica-transfers-repeatedly.md) |
+| `reports_keep_the_deadline_3_s_after_an_overload_of_the_links` | Short ticks used up the open ticks. | [Fixed](bug-link-overload-misses-deadline.md) |
+| 36002922, in `seed_with_an_exclusion_under_a_raised_hop_bound_keeps_the_deadline` | The hop bound was normal again 45 ms after the partition. The outage's open ticks took 400 ms, and a sensor that reached 3 replicas then needed an open and a report. | It is a case of [successive orderings](bug-successive-orderings-miss-deadline.md), which has an exact schedule. The seed's test passed or failed with any change of timing, and was deleted. The unit test of the hop bound remains. |
+| 1041000460, 1,230 ms | One replica was stopped, one had lost its disk and was rejoining, and the only fifth voter lied. | [No safe fix](bug-rejoining-replica-cannot-vote.md) |
 
-The first two passed with the new rules and ordering code under the old workload, so they are probably older faults in a new schedule. The other
-regression seeds may no longer reach the schedules for which they were chosen.
-
-Of 2,100 new seeds, 1041000460 also misses the deadline, with 1,230 ms.
+The same luck decided `resumed_replica_abstains_from_few_ticks_beyond_its_stop`. Its wait is 120 to 200 ms, or about 265 ms if an input lies in an abstained
+tick and the outage has used all 32 open ticks: then the exclusions (180 ms) and an ordering (85 ms) follow each other. The test had one phase and a limit of 200 ms.
+It now counts the abstentions, which is what its name promises, and limits the wait to 300 ms in 4 phases, including a slow one.

@@ -21,12 +21,16 @@ pub struct Config {
     pub has_version_1_genesis: bool,
     /// The time within which two dispatchers confirm each other.
     pub confirmation_window_ms: u64,
+    /// How long a train may move on one request. A removal waits 1 s longer, which is the least.
+    pub permission_lifetime_ms: u64,
     /// The settings of every replica.
     pub settings: Settings,
     /// The sites and their links.
     pub topology: Topology,
     /// The one-way delay between a client and a replica.
     pub device_delay_us: Micros,
+    /// The mean time between two requests of a train's application.
+    pub request_interval_us: Micros,
     /// The processor time of messages, signatures and inputs, in percent of a current server's.
     pub processor_percent: u64,
     /// A replica's threads share one processor, which also authenticates [`crate::Fault::Load`].
@@ -52,6 +56,7 @@ impl Default for Config {
             faulty: ReplicaMask::default(),
             has_twins: false,
             confirmation_window_ms: 60_000,
+            permission_lifetime_ms: 2_000,
             has_version_1_genesis: false,
             settings: Settings {
                 checkpoint_interval_ms: 400,
@@ -59,6 +64,7 @@ impl Default for Config {
             },
             topology: Topology::with_delay(MILLISECOND),
             device_delay_us: MILLISECOND,
+            request_interval_us: 120 * MILLISECOND,
             processor_percent: 0,
             has_single_core: false,
             is_overloaded: false,
@@ -80,10 +86,11 @@ impl Config {
             has_twins: faulty_count > 0 && choose(&[0, 0, 1]) == 1,
             // Outages outlast the short window.
             confirmation_window_ms: [60_000, 60_000, 2_000, 2_000][seed as usize % 4],
+            permission_lifetime_ms: 2_000,
             has_version_1_genesis: false,
             settings: Settings {
                 min_tick_interval_us: choose(&[2_000, 4_000, 8_000, 16_000]),
-                checkpoint_interval_ms: choose(&[50, 200, 200, 500, 2_000]),
+                checkpoint_interval_ms: choose(&[50, 200, 8_000, 500, 2_000]),
                 ..Settings::default()
             },
             topology: match choose(&[100, 2_000, 5_000, 10_000, 0]) {
@@ -94,6 +101,8 @@ impl Config {
                 },
             },
             device_delay_us: choose(&[100, 5_000]),
+            // At the longer interval, most changes reach a train through a notification.
+            request_interval_us: [120, 120, 120, 700][seed as usize / 4 % 4] * MILLISECOND,
             processor_percent: choose(&[0, 100]),
             has_single_core: false,
             is_overloaded: false,

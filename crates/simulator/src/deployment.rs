@@ -81,10 +81,10 @@ impl Deployment {
             parameters: Parameters {
                 report_interval_ms: REPORT_INTERVAL_MS,
                 report_max_age_ms: 4 * REPORT_INTERVAL_MS,
-                // The shortest wait that is allowed, so that a removal has no margin.
-                permission_lifetime_ms: 2_000,
+                permission_lifetime_ms: config.permission_lifetime_ms,
                 max_batch_step_ms: 1_000,
-                removal_wait_ms: 3_000,
+                // The shortest wait that is allowed, so that a removal has no margin.
+                removal_wait_ms: config.permission_lifetime_ms + 1_000,
                 confirmation_window_ms: config.confirmation_window_ms,
                 ..Parameters::default()
             },

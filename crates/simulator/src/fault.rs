@@ -241,6 +241,9 @@ pub enum Fault {
     },
     /// The sensors of the spare blocks send `reports_per_s` in all, in steps of 1,000.
     Load { reports_per_s: u64 },
+    /// The applications of the clients with their bit in `clients` make no periodic call. Those
+    /// clients keep running, and their sensors still report changes.
+    IdleApplications { clients: u8 },
     /// Nothing passes between the client at `client_index` and `replicas`.
     DeviceIsolation {
         client_index: usize,
@@ -304,6 +307,12 @@ impl ActiveFaults {
         self.iter().any(|fault| {
             matches!(fault, Fault::DeviceIsolation { client_index, replicas }
                 if *client_index == client && replicas.contains(replica))
+        })
+    }
+
+    pub(crate) fn is_idle(&self, client_index: usize) -> bool {
+        self.iter().any(|fault| {
+            matches!(fault, Fault::IdleApplications { clients } if clients & (1 << client_index) != 0)
         })
     }
 

@@ -6,6 +6,7 @@ use crate::operator::ChangeStep;
 use crate::railway::{
     DISPATCHER_COUNT, LINE_BLOCK_COUNT, REPORT_INTERVAL_MS, Railway, TRAIN_COUNT,
 };
+use crate::script::Script;
 use crate::world::World;
 use crate::{CLIENT_COUNT, Check, Effect, MILLISECOND, Micros, NEVER};
 use rand::RngExt;
@@ -18,7 +19,8 @@ use vumara_client::{
 use vumara_history::{CheckOptions, History, Recorder, check_history};
 use vumara_protocol::{Answer, DeviceClass, InputKind, MATCH_QUORUM, ReplicaId, ReplicaMask};
 
-const REQUEST_INTERVAL_US: Micros = 120 * MILLISECOND;
+/// Each device makes its first call within this time of its start.
+const MAX_START_DELAY_US: Micros = 120 * MILLISECOND;
 const COMMAND_INTERVAL_US: Micros = 200 * MILLISECOND;
 /// A train supersedes its unanswered request after this long.
 const SUPERSEDE_AFTER_US: Micros = 600 * MILLISECOND;
@@ -27,6 +29,8 @@ struct Device {
     class: DeviceClass,
     handle: DeviceHandle,
     due_at: Micros,
+    /// Its next call has a cause other than its period.
+    is_woken: bool,
     /// The unanswered tickets, oldest first, with the times at which they were scheduled.
     waits: VecDeque<(Ticket, Micros)>,
     /// When each ticket was issued, from ticket 1.
@@ -34,6 +38,22 @@ struct Device {
     /// What the last command of a removing dispatcher was for.
     removal_step: RemovalStep,
     change_step: ChangeStep,
+}
+
+impl Device {
+    fn wake(&mut self, now: Micros) {
+        (self.due_at, self.is_woken) = (now, true);
+    }
+}
+
+/// Returns the index of a device's client, and its index there.
+fn locate_device(class: DeviceClass) -> (usize, usize) {
+    let index = match class {
+        DeviceClass::Sensor(position) => position,
+        DeviceClass::Train(train) => LINE_BLOCK_COUNT + train,
+        DeviceClass::Dispatcher(index) => LINE_BLOCK_COUNT + TRAIN_COUNT + index,
+    } as usize;
+    (index % CLIENT_COUNT, index / CLIENT_COUNT)
 }
 
 struct ClientProcess {
@@ -76,7 +96,8 @@ impl ClientProcess {
             Device {
                 class,
                 handle: handle.expect("each device is added once"),
-                due_at: world.now + world.random.random_range(0..REQUEST_INTERVAL_US),
+                due_at: world.now + world.random.random_range(0..MAX_START_DELAY_US),
+                is_woken: false,
                 waits: VecDeque::new(),
                 issue_times: Vec::new(),
                 removal_step: RemovalStep::None,
@@ -147,6 +168,7 @@ pub(crate) struct Fleet {
     pub(crate) answers: Vec<Answer>,
     pub(crate) removal_step: RemovalStep,
     pub(crate) has_handovers: bool,
+    pub(crate) script: Option<Script>,
 }
 
 impl Fleet {
@@ -161,6 +183,7 @@ impl Fleet {
             answers: Vec::new(),
             removal_step: RemovalStep::None,
             has_handovers: false,
+            script: None,
         }
     }
 
@@ -233,6 +256,7 @@ impl Fleet {
         }
         self.clients[client_index].client.handle_timeout(now);
         self.record_events(client_index, world);
+        self.check_permissions(world);
         let process = &mut self.clients[client_index];
         process.perform_actions(client_index, world);
         let deadline = process.client.next_deadline().unwrap_or(NEVER).max(now + 1);
@@ -250,6 +274,11 @@ impl Fleet {
             client, devices, ..
         } = &mut self.clients[client_index];
         let device = &mut devices[device_index];
+        let is_woken = std::mem::take(&mut device.is_woken);
+        if !is_woken && world.faults.is_idle(client_index) {
+            device.due_at = now + world.draw_duration(MAX_START_DELAY_US);
+            return world.count_effect(Effect::IdleApplication);
+        }
         let last_scheduled_at = device.waits.back().map(|wait| wait.1);
         let (ticket, interval_us) = match (device.class, device.handle) {
             (DeviceClass::Sensor(block), DeviceHandle::Sensor(handle)) => {
@@ -257,9 +286,13 @@ impl Fleet {
                 (Some(ticket), REPORT_INTERVAL_MS * MILLISECOND)
             }
             (DeviceClass::Train(train), DeviceHandle::Train(handle)) => {
-                let is_due = last_scheduled_at.is_none_or(|time| now >= time + SUPERSEDE_AFTER_US);
+                let is_due = is_woken
+                    || last_scheduled_at.is_none_or(|time| now >= time + SUPERSEDE_AFTER_US);
                 let ticket = is_due.then(|| self.run_train(client_index, train, handle, world));
-                (ticket, world.draw_duration(REQUEST_INTERVAL_US))
+                (
+                    ticket,
+                    world.draw_duration(world.config.request_interval_us),
+                )
             }
             (class, DeviceHandle::Dispatcher(handle)) => {
                 // They alternate, because either can wait for a dispatcher that gets no answers.
@@ -268,9 +301,10 @@ impl Fleet {
                     && world.operator.has_command();
                 let command = match class {
                     _ if last_scheduled_at.is_some() || is_operator_turn => None,
-                    DeviceClass::Dispatcher(0) => {
-                        Some(self.random_dispatcher.draw_command(&mut world.random))
-                    }
+                    DeviceClass::Dispatcher(0) => match &mut self.script {
+                        Some(script) => script.commands.pop_front(),
+                        None => Some(self.random_dispatcher.draw_command(&mut world.random)),
+                    },
                     _ => {
                         device.removal_step = self.removal_step;
                         device.change_step = ChangeStep::default();
@@ -315,6 +349,7 @@ impl Fleet {
             .get_permitted_blocks(world.now, handle, is_occupying)
             .get(1)
             .copied()
+            .filter(|_| self.script.is_none())
             // On sight, a train stops short of another.
             .filter(|held| {
                 !held.is_on_sight
@@ -338,18 +373,63 @@ impl Fleet {
             None => {}
         }
         let client = &mut self.clients[client_index].client;
-        let request =
-            self.railway
-                .draw_request(train, client.get_train_reply(handle), &mut world.random);
+        let (reply, script) = (client.get_train_reply(handle), self.script.as_ref());
+        let request = (self.railway).draw_request(train, reply, script, &mut world.random);
         client
             .send_request(world.now, handle, &request)
             .expect("the path is short")
     }
 
-    fn wake_sensor(&mut self, block: u32, now: Micros) {
-        let process = &mut self.clients[block as usize % CLIENT_COUNT];
-        process.devices[block as usize / CLIENT_COUNT].due_at = now;
+    pub(crate) fn wake_sensor(&mut self, position: u32, now: Micros) {
+        self.wake_device(DeviceClass::Sensor(position), now);
+    }
+
+    /// Makes the next call of a device due at `now`. A sensor is named by its position.
+    pub(crate) fn wake_device(&mut self, class: DeviceClass, now: Micros) {
+        let (client_index, device_index) = locate_device(class);
+        let process = &mut self.clients[client_index];
+        process.devices[device_index].wake(now);
         process.deadline = now;
+    }
+
+    /// Iterates over the positions that `train` is permitted at `now`, each with `is_on_sight`.
+    pub(crate) fn iter_permitted_positions(
+        &self,
+        train: u32,
+        now: Micros,
+    ) -> impl Iterator<Item = (u32, bool)> {
+        let (client_index, device_index) = locate_device(DeviceClass::Train(train));
+        let process = &self.clients[client_index];
+        let DeviceHandle::Train(handle) = process.devices[device_index].handle else {
+            unreachable!("a device's class matches its handle");
+        };
+        let is_occupying = |segment| self.railway.is_occupying(train, segment);
+        (process
+            .client
+            .get_permitted_blocks(now, handle, is_occupying)
+            .iter())
+        .map(|held| {
+            (
+                self.railway.get_position(held.segment.0 / 2),
+                held.is_on_sight,
+            )
+        })
+    }
+
+    fn check_permissions(&self, world: &mut World) {
+        let mut permitted_trains = [None; LINE_BLOCK_COUNT as usize];
+        for train in 0..TRAIN_COUNT {
+            for (position, is_on_sight) in self.iter_permitted_positions(train, world.now) {
+                if !is_on_sight
+                    && let Some(other) = permitted_trains[position as usize].replace(train)
+                {
+                    let message = format!(
+                        "train={other} and train={train} are permitted position={position}"
+                    );
+                    world.add_violation(Check::SharedPermission, message);
+                }
+            }
+        }
     }
 
     fn record_events(&mut self, client_index: usize, world: &mut World) {
@@ -368,6 +448,9 @@ impl Fleet {
                     let observed_at =
                         sensor.map(|sensor| sensor.issue_times[ticket.0 as usize - 1]);
                     world.time.record_input(&input, observed_at.unwrap_or(now));
+                    if input.header.kind == InputKind::Request {
+                        world.check_request(ticket, &input);
+                    }
                     self.recorder.record_input(&input, now, now);
                     world.safety.sent_inputs.insert(input);
                     continue;
@@ -406,12 +489,26 @@ impl Fleet {
                         self.railway.replace_block(retired, added);
                         world.count_effect(Effect::LayoutChange);
                     }
+                    if let DeviceHandle::Train(train) = device {
+                        let answer = &certificate.answer;
+                        let deadline = process.client.get_permission_deadline(train);
+                        world.check_permission_deadline(answer.device, answer.height, deadline);
+                    }
                     self.answers.push(certificate.answer);
                     (device, ticket)
                 }
-                Event::ReplicaCurrent { .. }
-                | Event::Reconfigured(_)
-                | Event::ObservationRequested { .. } => continue,
+                Event::ObservationRequested { sensor } => {
+                    let handle = DeviceHandle::Sensor(sensor);
+                    let roster = process.client.get_cluster().roster;
+                    if let Some(device) = process.devices.iter_mut().find(|it| it.handle == handle)
+                        && let Some(id) = roster.get_device_id(device.class)
+                    {
+                        world.check_observation_request(id);
+                        device.wake(now);
+                    }
+                    continue;
+                }
+                Event::ReplicaCurrent { .. } | Event::Reconfigured(_) => continue,
             };
             let reachable =
                 ReplicaId::all().filter(|id| !world.faults.is_isolated(client_index, *id));

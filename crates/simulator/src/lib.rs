@@ -23,6 +23,7 @@ mod oracle;
 mod railway;
 mod report;
 mod schedule;
+mod script;
 mod search;
 mod simulation;
 mod topology;

@@ -1,5 +1,6 @@
 //! The workload: trains that shuttle on one line and contend for the blocks between them.
 
+use crate::script::Script;
 use crate::{Micros, Random, SECOND};
 use rand::RngExt;
 use vumara_authority::{
@@ -26,6 +27,8 @@ pub(crate) struct Railway {
     /// Every block that the line has had, oldest first, with its position.
     blocks: Vec<(u32, u32)>,
     intentions: [Intention; TRAIN_COUNT as usize],
+    /// A position that something other than a train occupies.
+    pub(crate) obstacle: Option<u32>,
 }
 
 impl Railway {
@@ -33,6 +36,7 @@ impl Railway {
         Self {
             positions: [1, 4, 6],
             intentions: Default::default(),
+            obstacle: None,
             blocks: (0..LINE_BLOCK_COUNT).zip(0..).collect(),
         }
     }
@@ -52,7 +56,8 @@ impl Railway {
     }
 
     pub(crate) fn read_sensor(&self, block: u32) -> SensorState {
-        if self.positions.contains(&self.get_position(block)) {
+        let position = self.get_position(block);
+        if self.positions.contains(&position) || self.obstacle == Some(position) {
             SensorState::Occupied
         } else {
             SensorState::Clear
@@ -97,6 +102,7 @@ impl Railway {
         &mut self,
         train: u32,
         last_reply: Option<&TrainReply>,
+        script: Option<&Script>,
         random: &mut Random,
     ) -> Request {
         let position = self.positions[train as usize];
@@ -110,7 +116,14 @@ impl Railway {
             reply.outcome,
             Outcome::Accepted(AuthorityEnd::Obstructed { .. })
         );
-        if reply.find_recalled_block().is_some() {
+        if let Some(script) = script {
+            let destination = script.destinations[train as usize].unwrap_or(position);
+            *intention = Intention {
+                is_upward: destination >= position,
+                extension_length: destination.abs_diff(position) as usize,
+                marks: u64::MAX,
+            };
+        } else if reply.find_recalled_block().is_some() {
             intention.extension_length = 0;
         } else if !is_obstructed || random.random_ratio(1, 4) {
             *intention = Intention {

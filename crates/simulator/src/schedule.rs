@@ -59,6 +59,8 @@ enum Event {
 struct Scheduler {
     simulation: Simulation,
     random: Random,
+    /// For the faults of [`Self::inject_device_faults`], so that they leave the others in place.
+    device_random: Random,
     faulty: ReplicaMask,
     has_twins: bool,
     /// The active faults that end, with their end times.
@@ -89,7 +91,10 @@ impl Scheduler {
         // The simulation uses stream 0 of the same seed.
         random.set_stream(1);
         let config = Config::draw(seed + variant, &mut random);
+        let mut device_random = Random::seed_from_u64(seed);
+        device_random.set_stream(u64::MAX);
         Self {
+            device_random,
             faulty: config.faulty,
             has_twins: config.has_twins,
             simulation: Simulation::new(config).omit_serials(),
@@ -130,6 +135,7 @@ impl Scheduler {
                 let event = self.choose(&[Event::Duplication, Event::Reordering]);
                 self.inject_event(event);
             }
+            self.inject_device_faults();
             if self.has_twins && self.random.random_ratio(1, 3) {
                 self.split_twins();
             }
@@ -333,6 +339,26 @@ impl Scheduler {
             let fault = self.draw_three_replica_reach();
             self.simulation.begin_fault(fault);
         }
+    }
+
+    /// Sometimes makes applications hang, or the faulty replicas lie in their notifications.
+    fn inject_device_faults(&mut self) {
+        let random = &mut self.device_random;
+        let duration_us = random.random_range(SECOND..5 * SECOND);
+        let lies = ReplyFault::VARIANTS.iter().map(|entry| entry.1);
+        let lie = lies.filter(|lie| lie.has_true_answers()).choose(random);
+        let fault = match random.random_range(0..100) {
+            0 => Fault::IdleApplications { clients: u8::MAX },
+            1..3 => Fault::IdleApplications {
+                clients: 1 << random.random_range(0..CLIENT_COUNT),
+            },
+            3..8 if !self.faulty.is_empty() => Fault::Byzantine {
+                replicas: self.faulty,
+                behaviour: Behaviour::Replies(lie.expect("some variants have true answers")),
+            },
+            _ => return,
+        };
+        self.inject_fault(fault, duration_us);
     }
 
     /// `None` combines the variants.

@@ -116,6 +116,11 @@ impl Simulation {
         self.hosts[replica.index()].get_status(&self.world)
     }
 
+    /// Returns whether `replica` answers devices.
+    pub fn is_answering(&self, replica: ReplicaId) -> bool {
+        self.hosts[replica.index()].get_replying_height().is_some()
+    }
+
     /// Returns whether a defect has had an effect on `replica`, and its newest snapshot since then
     /// is not known to equal that of a correct replica.
     pub fn is_diverged(&self, replica: ReplicaId) -> bool {
@@ -286,7 +291,13 @@ impl Simulation {
             simulation.find_lagging_replica(height).is_none()
                 && simulation.fleet.find_oldest_wait() > start
         };
-        while !is_settled(&self) && self.world.now < start + CATCH_UP_LIMIT_US {
+        // A replica with a wrong state restores the next checkpoint.
+        let checkpoint_us = self.world.config.settings.checkpoint_interval_ms * MILLISECOND;
+        let limit_us = match ReplicaId::all().any(|replica| self.is_diverged(replica)) {
+            true => CATCH_UP_LIMIT_US.max(checkpoint_us + SECOND),
+            false => CATCH_UP_LIMIT_US,
+        };
+        while !is_settled(&self) && self.world.now < start + limit_us {
             self.run_for(CHECK_INTERVAL_US);
         }
         if !is_settled(&self) {

@@ -7,7 +7,7 @@ use crate::load::Load;
 use crate::mutation::Mutator;
 use crate::network::Network;
 use crate::operator::Operator;
-use crate::oracle::{LivenessOracle, SafetyOracle, SigningOracle, TimeOracle};
+use crate::oracle::{LivenessOracle, RepetitionOracle, SafetyOracle, SigningOracle, TimeOracle};
 use crate::simulation::CATCH_UP_LIMIT_US;
 use crate::{
     Behaviour, Check, Config, Effect, FaultId, MILLISECOND, Micros, NEVER, Random, Report, Waits,
@@ -71,6 +71,7 @@ pub(crate) struct World {
     pub(crate) safety: SafetyOracle,
     pub(crate) signing: SigningOracle,
     pub(crate) liveness: LivenessOracle,
+    pub(crate) repetitions: RepetitionOracle,
     /// Since the last [`crate::Simulation::take_waits`].
     pub(crate) waits: Waits,
     pub(crate) report: Report,
@@ -104,6 +105,7 @@ impl World {
             safety: SafetyOracle::new(config.faulty),
             signing: SigningOracle::default(),
             liveness: LivenessOracle::default(),
+            repetitions: RepetitionOracle::default(),
             report: Report::new(config.seed),
             time: TimeOracle::default(),
             restarts: Vec::new(),

@@ -75,6 +75,7 @@ impl Behaviour {
             Self::Peer(PeerFault::LyingStateTransfer(_)) => Effect::LyingStateTransfer,
             Self::Peer(PeerFault::Flood { .. }) => Effect::Flood,
             Self::Peer(PeerFault::Adaptive(_)) => Effect::Adaptive,
+            Self::Replies(fault) if fault.has_true_answers() => Effect::FalseNotifications,
             Self::Replies(_) => Effect::WrongReplies,
         }
     }

@@ -51,6 +51,9 @@ impl DeviceThread {
         while let Some(id) = self.endpoint.pop_writable() {
             let mut bytes = self.endpoint.get_output(id).to_vec();
             self.endpoint.consume_output(id, bytes.len());
+            if byzantine.is_none() {
+                world.repetitions.record_frames(&bytes);
+            }
             for behaviour in byzantine
                 .iter_mut()
                 .flat_map(|byzantine| &mut byzantine.wrong_replies)

@@ -2,12 +2,14 @@
 
 mod divergence;
 mod liveness;
+mod repetitions;
 mod safety;
 mod signing;
 mod statements;
 mod time;
 
 pub(crate) use liveness::LivenessOracle;
+pub(crate) use repetitions::RepetitionOracle;
 pub(crate) use safety::SafetyOracle;
 pub(crate) use signing::SigningOracle;
 pub(crate) use time::TimeOracle;

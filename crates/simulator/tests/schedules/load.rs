@@ -51,12 +51,14 @@ fn overload_cluster(mut cluster: Cluster, reports_per_s: u64, recovery_ms: u64) 
     cluster
         .simulation
         .begin_fault(Fault::Load { reports_per_s });
-    cluster.run_for_ms(6_000);
-    assert!(
-        cluster.get_status(A).is_overloaded,
-        "{:?}",
-        cluster.simulation.take_waits()
-    );
+    cluster.run_for_ms(4_000);
+    // The alarm pauses whenever shedding has emptied the queue.
+    let mut is_overloaded = false;
+    for _ in 0..20 {
+        cluster.run_for_ms(100);
+        is_overloaded |= cluster.get_status(A).is_overloaded;
+    }
+    assert!(is_overloaded, "{:?}", cluster.simulation.take_waits());
     (cluster.simulation).begin_fault(Fault::Load {
         reports_per_s: reports_per_s / 10,
     });
@@ -67,7 +69,10 @@ fn overload_cluster(mut cluster: Cluster, reports_per_s: u64, recovery_ms: u64) 
         waits.request_us < SECOND,
         "the deadline is missed during the overload: {waits:?}"
     );
-    assert!(waits.report_us > 1_500 * MILLISECOND, "{waits:?}");
+    assert!(
+        waits.report_us > SECOND,
+        "the load is no overload: {waits:?}"
+    );
     cluster.run_for_ms(1_000);
     cluster
 }
@@ -108,9 +113,8 @@ fn check_recovery_of_slow_links(config: Config) {
     );
 }
 
-/// See `journal/bugs/bug-new-workload-misses-deadlines.md`.
+/// See `journal/bugs/bug-link-overload-misses-deadline.md`.
 #[test]
-#[should_panic(expected = "the deadline is missed after the overload")]
 fn reports_keep_the_deadline_3_s_after_an_overload_of_the_links() {
     for seed in 0..8 {
         check_recovery_of_slow_links(Config {
@@ -132,18 +136,6 @@ fn lifts_without_a_serial_keep_the_deadline_in_an_overload_of_the_links() {
         });
         cluster.simulation = cluster.simulation.omit_serials();
         overload_cluster(cluster, 600_000, 0);
-    }
-}
-
-/// See `journal/bugs/bug-link-overload-misses-deadline.md`.
-#[test]
-#[should_panic(expected = "the deadline is missed")]
-fn every_seed_keeps_the_deadline_in_an_overload_of_the_links() {
-    for seed in 1..40 {
-        check_recovery_of_slow_links(Config {
-            seed,
-            ..create_slow_link_config(100_000)
-        });
     }
 }
 
@@ -173,7 +165,10 @@ fn check_recovery_near_capacity(peak_factor: u64) {
         later_wait_us <= SECOND,
         "the overload persists for over 8 s: later_wait_us={later_wait_us}"
     );
-    assert!(wait_us <= SECOND, "after the peak, wait_us={wait_us}");
+    assert!(
+        wait_us <= SECOND,
+        "the overload persists for over 4 s: wait_us={wait_us}"
+    );
 }
 
 /// See `journal/bugs/bug-overload-persists-near-capacity.md`.

@@ -7,6 +7,7 @@ mod collusion;
 mod confirmation_window;
 mod load;
 mod missed_deadlines;
+mod notifications;
 mod pacing;
 mod recovery;
 mod restarts;

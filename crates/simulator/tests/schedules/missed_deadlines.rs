@@ -34,26 +34,45 @@ fn assert_variants_keep_the_deadline(seed: u64) {
     }
 }
 
-/// C answers again, but may not vote in the 32 ticks that its lost disk may have signed.
-#[test]
-#[should_panic(expected = "the deadline is missed")]
-fn two_crashes_during_the_rejoin_of_an_emptied_replica_keep_the_deadline() {
+fn start_with_an_emptied_replica() -> Cluster {
     let mut config = Config::default();
     config.settings.min_tick_interval_us = 16_000;
     let mut cluster = Cluster::start_loaded(config);
     cluster.simulation.damage_disk(C, Damage::Wipe);
+    cluster
+}
+
+/// X and Y stop for good at the first answer of C.
+#[test]
+fn emptied_replica_that_answers_can_replace_another() {
+    let mut cluster = start_with_an_emptied_replica();
+    cluster.wait_until(|cluster| cluster.simulation.is_answering(C));
+    cluster.stop_replicas(&[X, Y]);
+    cluster.run_for_ms(2_000);
+    cluster.finish_within(1_000);
+}
+
+/// C has caught up, but may not vote in the 32 ticks that its lost disk may have signed. No safe
+/// protocol decides those with 4 voters: see `journal/bugs/bug-rejoining-replica-cannot-vote.md`.
+#[test]
+fn emptied_replica_counts_as_stopped_until_it_may_vote() {
+    let mut cluster = start_with_an_emptied_replica();
     cluster.wait_for_phase(C, Phase::HistoryLost);
     cluster.wait_for_phase(C, Phase::Starting);
     cluster.run_for_ms(100);
     let crash = cluster.stop_replicas(&[X, Y]);
-    cluster.run_for_ms(2_000);
+    cluster.run_for_ms(100);
+    let batch = cluster.simulation.get_final_batch();
+    cluster.run_for_ms(1_900);
+    assert_eq!(cluster.simulation.get_final_batch(), batch);
+    assert!(!cluster.simulation.is_answering(C));
     cluster.simulation.end_fault(crash);
     assert_deadline_is_kept([cluster]);
 }
 
 /// The simulated links deliver all that was sent during the pause, and C reads it in one poll.
+/// Verifying the 4,000 ticks among it would take 1.2 s.
 #[test]
-#[should_panic(expected = "the deadline is missed")]
 fn replica_that_reads_the_backlog_of_a_long_pause_keeps_the_deadline() {
     let mut cluster = Cluster::start(Config {
         processor_percent: 100,
@@ -138,10 +157,9 @@ fn new_sessions_keep_the_deadline_on_limited_disks() {
     assert_deadline_is_kept([cluster]);
 }
 
-/// E restarts on lossy links, so the timeout of its requests for batches grows to 400 ms. Once the
-/// loss ends, it is needed, and waits that long for each of X and Y, which send only heartbeats.
+/// E restarts on lossy links, so the timeouts of its requests for batches grow to 400 ms. Once the
+/// loss ends, it is needed, and must not wait that long for each of X and Y, which send only heartbeats.
 #[test]
-#[should_panic(expected = "the deadline is missed")]
 fn replica_that_fetches_batches_after_heavy_loss_keeps_the_deadline() {
     assert_deadline_is_kept((0..6).map(|seed| {
         let mut config = create_site_config(20, &[X, Y]);

@@ -6,6 +6,7 @@ use vumara_adversary::peer::{PeerFault, Strategy};
 use vumara_consensus::Phase;
 use vumara_consensus::agreement::{FIRST_COORDINATED_BALLOT, get_coordinator};
 use vumara_consensus::message::Message;
+use vumara_consensus::timing::TICKS_IN_FLIGHT;
 use vumara_protocol::{Claim, REPLICA_COUNT};
 use vumara_simulator::{Config, Delivery, Fault, Healing, MILLISECOND, Topology};
 
@@ -142,14 +143,26 @@ fn silent_coordinator_costs_one_timeout_and_no_ballot() {
 /// E is needed, and its log reserves ticks that it must abstain from. X and Y look healthy.
 #[test]
 fn resumed_replica_abstains_from_few_ticks_beyond_its_stop() {
-    let mut cluster = Cluster::start(create_site_config(50, &[X, Y]));
-    cluster.silence_faulty_replicas();
-    cluster.run_for_ms(1_000);
-    let outage = cluster.stop_replicas(&[E]);
-    cluster.run_for_ms(2_000);
-    cluster.simulation.end_fault(outage);
-    cluster.run_for_ms(2_000);
-    cluster.finish_recovery_within(200);
+    for phase_index in 4..8 {
+        let mut cluster = Cluster::start_scripted(create_site_config(50, &[X, Y]));
+        cluster.silence_faulty_replicas();
+        cluster.run_for_ms(1_000 + 97 * phase_index);
+        let outage = cluster.stop_replicas(&[E]);
+        cluster.run_for_ms(2_000);
+        cluster.set_filter(&[], |from, _, message| {
+            drop_if(is_faulty(from) && !matches!(message, Message::Heartbeat(_)))
+        });
+        cluster.simulation.end_fault(outage);
+        cluster.run_for_ms(2_000);
+        let statements = cluster.log.list_statements(E);
+        let abstained_count = (statements.iter())
+            .filter(|it| it.claim == Claim::Abstain)
+            .count();
+        println!("abstained_count={abstained_count}");
+        assert!((1..=2 * TICKS_IN_FLIGHT as usize).contains(&abstained_count));
+        // An input in an abstained tick waits for that tick's exclusions, and then for one ordering.
+        cluster.finish_recovery_within(300);
+    }
 }
 
 /// X and Y look healthy, so only the peers' clocks show E that they have waited for it.

@@ -144,10 +144,21 @@ pub struct Cluster {
 impl Cluster {
     /// Runs until the trains are moving.
     pub fn start(config: Config) -> Self {
-        let mut cluster = Self {
-            simulation: Simulation::new(config),
-            log: MessageLog::default(),
-        };
+        Self::start_simulation(Simulation::new(config))
+    }
+
+    /// Its devices only repeat their inputs, so every wait is for one ordering.
+    pub fn start_scripted(config: Config) -> Self {
+        Self::start_simulation(Simulation::new(config).with_script())
+    }
+
+    pub fn create(simulation: Simulation) -> Self {
+        let log = MessageLog::default();
+        Self { simulation, log }
+    }
+
+    fn start_simulation(simulation: Simulation) -> Self {
+        let mut cluster = Self::create(simulation);
         cluster.wait_until(|cluster| cluster.simulation.answers().len() >= 20);
         cluster.run_for_ms(1_000_u64.saturating_sub(cluster.simulation.now() / MILLISECOND));
         cluster.simulation.take_waits();

@@ -1,0 +1,125 @@
+//! What a client may do by itself after notifications, judged by what correct replicas have sent.
+
+use crate::world::World;
+use crate::{Check, Effect, MILLISECOND, Micros};
+use std::collections::{BTreeMap, BTreeSet};
+use vumara_authority::{Encoding, Request, SegmentId};
+use vumara_client::Ticket;
+use vumara_protocol::frame::ReplicaFrame;
+use vumara_protocol::{DeviceId, Input};
+
+/// The newest request that the application of a train has made.
+struct OwnRequest {
+    ticket: Ticket,
+    session: u32,
+    path: Vec<SegmentId>,
+    /// When any permission from it, or from its repetitions, must lapse.
+    lapses_at: Micros,
+}
+
+#[derive(Default)]
+struct DeviceRecord {
+    /// The height and the urgency of each notification that a correct replica has sent.
+    notifications: BTreeSet<(u64, bool)>,
+    observation_count: usize,
+    request: Option<OwnRequest>,
+    /// The height of the newest certified answer, unless a later input has been sent.
+    answered_height: Option<u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct RepetitionOracle(BTreeMap<DeviceId, DeviceRecord>);
+
+impl RepetitionOracle {
+    fn get_record(&mut self, device: DeviceId) -> &mut DeviceRecord {
+        self.0.entry(device).or_default()
+    }
+
+    /// Records the notifications among the `frames` of a correct replica.
+    pub(crate) fn record_frames(&mut self, mut frames: &[u8]) {
+        while let Ok(Some(frame)) = ReplicaFrame::parse(&mut frames) {
+            if let ReplicaFrame::Notification(frame) = frame {
+                for device in frame.iter_devices() {
+                    (self.get_record(device).notifications).insert((frame.height, frame.is_urgent));
+                }
+            }
+        }
+    }
+}
+
+impl World {
+    /// Checks the first transmission of a train's request.
+    pub(crate) fn check_request(&mut self, ticket: Ticket, input: &Input) {
+        let (now, header) = (self.now, input.header);
+        let request = Request::decode(input.payload()).expect("the client encoded it");
+        let path = request.get_path().to_vec();
+        let lifetime_ms = (self.deployment.configuration.parameters).permission_lifetime_ms;
+        let record = self.repetitions.get_record(header.device);
+        let answered_height = record.answered_height.take();
+        let is_repeated = |own: &&OwnRequest| (own.ticket, own.session) == (ticket, header.session);
+        let Some(own) = record.request.as_ref().filter(is_repeated) else {
+            record.request = Some(OwnRequest {
+                ticket,
+                session: header.session,
+                path,
+                lapses_at: now + lifetime_ms * MILLISECOND,
+            });
+            return;
+        };
+        let notified_height = record.notifications.last().map(|it| it.0);
+        let failure = if path != own.path {
+            Some((Check::Repetition, format!("asks for path={path:?}")))
+        } else if now >= own.lapses_at {
+            let cause = format!("follows lapses_at={}", own.lapses_at);
+            Some((Check::Repetition, cause))
+        } else if answered_height.is_none() || notified_height < answered_height {
+            let cause = format!(
+                "follows answered_height={answered_height:?}, and correct replicas have sent \
+                 notified_height={notified_height:?}"
+            );
+            Some((Check::NotificationLoad, cause))
+        } else {
+            None
+        };
+        self.count_effect(Effect::RepeatedRequest);
+        if let Some((check, cause)) = failure {
+            let message = format!("a repetition of {:?} {cause}", header.device);
+            self.add_violation(check, message);
+        }
+    }
+
+    /// Checks `deadline`, the end of the permission of `train` after its answer at `height`.
+    pub(crate) fn check_permission_deadline(
+        &mut self,
+        train: DeviceId,
+        height: u64,
+        deadline: Micros,
+    ) {
+        let record = self.repetitions.get_record(train);
+        record.answered_height = Some(height);
+        let lapses_at = record.request.as_ref().map_or(0, |own| own.lapses_at);
+        if deadline > lapses_at {
+            let message = format!(
+                "{train:?} is permitted until time_us={deadline}, and its application's request \
+                 has lapses_at={lapses_at}"
+            );
+            self.add_violation(Check::Repetition, message);
+        }
+    }
+
+    /// Checks a client's request for a new observation of `sensor`.
+    pub(crate) fn check_observation_request(&mut self, sensor: DeviceId) {
+        self.count_effect(Effect::RequestedObservation);
+        let record = self.repetitions.get_record(sensor);
+        record.observation_count += 1;
+        let (observation_count, notification_count) =
+            (record.observation_count, record.notifications.len());
+        if observation_count > notification_count {
+            let message = format!(
+                "{sensor:?} has observation_count={observation_count} requested, and correct \
+                 replicas have sent notification_count={notification_count}"
+            );
+            self.add_violation(Check::NotificationLoad, message);
+        }
+    }
+}
