@@ -18,6 +18,7 @@ mod handoff;
 mod registry;
 mod snapshot_work;
 mod state;
+mod watcher;
 
 pub use device::{
     ConnectionError, DeviceEndpoint, EndpointStatistics, MAX_CONNECTIONS_PER_SENDER,

@@ -116,6 +116,19 @@ impl SafetyMonitor {
         monitor
     }
 
+    /// Returns the train whose path has `block`, if there is one.
+    #[inline]
+    pub fn find_holder(&self, block: BlockId) -> Option<TrainId> {
+        let holder = self.blocks.get(block.index())?.holder;
+        (holder != NO_HOLDER).then_some(TrainId(holder))
+    }
+
+    /// Returns the path of `train`, which is empty if the train does not exist.
+    #[inline]
+    pub fn get_path(&self, train: TrainId) -> &[crate::SegmentId] {
+        (self.trains.get(train.0 as usize)).map_or(&[], |record| &record.path)
+    }
+
     /// Advances the batch time.
     pub fn begin_batch(&mut self, batch_time_ms: u64) {
         let parameters = &self.configuration.parameters;

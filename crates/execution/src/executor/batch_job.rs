@@ -68,9 +68,6 @@ impl Executor {
             batch: executed.batch,
             result: root_prefix.map(u64::from_le_bytes),
         });
-        if let Some(state) = &self.state {
-            self.notifier.handle_batch(&executed, state);
-        }
         self.failed_opens.record_batch(&executed);
         if self.is_reply_enabled {
             self.responder.record_batch(&executed);

@@ -3,13 +3,14 @@
 mod batch_job;
 mod failed_opens;
 mod notifier;
+mod pacer;
 mod reconfiguration;
 mod relay;
 mod replies;
 mod routes;
 
 pub use batch_job::{BatchJob, FinishedJob};
-pub use notifier::NOTIFICATION_INTERVAL_US;
+pub use pacer::NOTIFICATION_INTERVAL_US;
 pub use reconfiguration::find_retirement_tick;
 pub use relay::VOTE_LIFETIME_US;
 pub use replies::RESIGN_INTERVAL_US;
@@ -174,8 +175,11 @@ impl Executor {
     }
 
     /// Follows ordering's backlog, during which the least important notifications are dropped.
+    /// Call it before a batch begins.
     pub fn set_flow_status(&mut self, status: FlowStatus) {
-        self.notifier.set_backlog(status.has_backlog);
+        if let Some(watcher) = self.state.as_mut().and_then(StateMachine::watcher_mut) {
+            watcher.watches.has_backlog = status.has_backlog;
+        }
     }
 
     /// Performs `command`. Its results are in the next [`Self::poll`].
@@ -208,13 +212,16 @@ impl Executor {
         self.poll_relay(now);
         self.replies.sign_resends(now, &mut self.output.outboxes);
         let outboxes = self.is_replying().then_some(&mut self.output.outboxes[..]);
-        (self.notifier).send_notifications(now, &self.routes, outboxes);
+        if let Some(state) = &mut self.state {
+            (self.notifier).send_notifications(now, state, &self.routes, outboxes);
+        }
         &mut self.output
     }
 
     /// The time by which [`Self::poll`] must be called again. It may be in the past.
     pub fn next_deadline(&self) -> Option<Micros> {
-        let deadlines = [self.replies.next_deadline(), self.notifier.next_deadline()];
+        let notifier_deadline = self.state.as_ref().and(self.notifier.next_deadline());
+        let deadlines = [self.replies.next_deadline(), notifier_deadline];
         deadlines.into_iter().flatten().min()
     }
 
@@ -252,7 +259,7 @@ impl Executor {
             image,
         ) {
             Ok(state) => {
-                self.notifier.restore_watches(&state);
+                self.notifier.reset_pacer();
                 self.state = Some(state);
                 self.follow_state();
                 self.output.events.push(ExecutionEvent::Restored(batch));

@@ -35,6 +35,7 @@ impl Executor {
         let Some(state) = &mut self.state else {
             return;
         };
+        state.start_watcher();
         if !Arc::ptr_eq(&self.table, state.table()) {
             self.table = state.table().clone();
             self.routes.set_table(self.table.clone());

@@ -6,10 +6,11 @@ use super::session::{Session, is_state_change};
 use super::table::{DeviceTable, TableWriter};
 use super::{CurrentState, LastAnswers};
 use crate::ExecutionError;
+use crate::watcher::{Context, ExecutedRequest, Watcher};
 use std::sync::Arc;
 use vumara_authority::{
-    Authority, BlockId, Command, CommandReply, Device, DispatcherId, Encoding, Report, Request,
-    SafetyMonitor, SensorState, TrainId,
+    Authority, BlockId, Command, CommandReply, Device, DispatcherId, Encoding, Layout, Report,
+    Request, SafetyMonitor, SensorState, TrainId,
 };
 use vumara_change::{ClusterCommand, CommandContext, Configurations};
 use vumara_protocol::frame::{Acknowledgement, MAX_DECISION_BYTES};
@@ -74,6 +75,7 @@ impl ExecutedBatch {
 /// One batch in progress.
 struct BatchRun<'a> {
     roster: DeviceRoster,
+    layout: &'a Layout,
     layout_tags: &'a [LayoutTag],
     timestamps: Timestamps<'a>,
     table: &'a DeviceTable,
@@ -81,6 +83,7 @@ struct BatchRun<'a> {
     last_answers: &'a mut LastAnswers,
     authority: &'a mut dyn Authority,
     monitor: &'a mut SafetyMonitor,
+    watcher: Option<&'a mut Watcher>,
     configurations: &'a mut Configurations,
     retired_flags: &'a [bool],
     executed: &'a mut ExecutedBatch,
@@ -137,6 +140,7 @@ impl<'a> BatchRun<'a> {
         let (clock, batch) = (&state.clock, executed.batch);
         Self {
             roster: state.roster,
+            layout: &state.configuration.layout,
             layout_tags: &state.layout_tags,
             timestamps: Timestamps {
                 clock,
@@ -150,6 +154,7 @@ impl<'a> BatchRun<'a> {
             last_answers: &mut state.last_answers,
             authority: &mut *state.authority,
             monitor: &mut state.monitor,
+            watcher: state.watcher.as_mut(),
             configurations: &mut state.configurations,
             retired_flags: &state.retired_flags,
             executed,
@@ -193,8 +198,7 @@ impl<'a> BatchRun<'a> {
                 (DeviceClass::Dispatcher(index), _) => commands.push((index, input_index, input)),
             }
         }
-        self.authority.apply_reports(&reports);
-        self.monitor.apply_reports(&reports);
+        self.apply_reports(&reports);
         for (dispatcher, input_index, input) in commands {
             self.execute_command(input_index, input, DispatcherId(dispatcher))?;
         }
@@ -216,6 +220,7 @@ impl<'a> BatchRun<'a> {
             Input::compute_digests(inputs, &mut hash_list, &mut digests);
             self.monitor.prefetch_requests(&decoded);
             (chunk.iter()).for_each(|&(train, ..)| self.prefetch_decision(train));
+            self.call_watcher(|watcher, context| watcher.prefetch_requests(context, &decoded));
             self.authority.prefetch_requests(&decoded);
             for (((train, request), (index, input)), digest) in
                 (decoded.drain(..).zip(decoded_inputs.drain(..))).zip(digests.drain(..))
@@ -223,13 +228,33 @@ impl<'a> BatchRun<'a> {
                 self.execute_request(index, input, digest, train, &request)?;
             }
         }
-        self.authority.apply_reports(&later_reports);
-        self.monitor.apply_reports(&later_reports);
+        self.apply_reports(&later_reports);
         Ok(())
+    }
+
+    fn apply_reports(&mut self, reports: &[Report]) {
+        self.authority.apply_reports(reports);
+        self.monitor.apply_reports(reports);
+        self.call_watcher(|watcher, context| watcher.handle_reports(context.monitor, reports));
+    }
+
+    #[inline]
+    fn call_watcher(&mut self, call: impl FnOnce(&mut Watcher, &Context<'_>)) {
+        if let Some(watcher) = &mut self.watcher {
+            let context = Context {
+                layout: self.layout,
+                roster: &self.roster,
+                table: self.table,
+                monitor: self.monitor,
+                time_ms: self.timestamps.time_ms,
+            };
+            call(watcher, &context);
+        }
     }
 
     /// Prefetches the session of `train`, and the answer that its request will overwrite.
     fn prefetch_train(&self, train: u32) {
+        (self.watcher.iter()).for_each(|watcher| watcher.prefetch_train(TrainId(train)));
         self.table
             .prefetch_record(DeviceId(self.roster.initial_counts()[0] + train));
         if let Some(answer) = &self.last_answers[train as usize] {
@@ -322,6 +347,9 @@ impl<'a> BatchRun<'a> {
         if let (Outcome::SessionOpened, DeviceClass::Train(train)) = (verdict.outcome, class) {
             let reply = self.authority.open_session(TrainId(train));
             self.monitor.check_opening(TrainId(train), &reply)?;
+            self.call_watcher(|watcher, context| {
+                watcher.handle_description(context, TrainId(train), &reply);
+            });
             self.encode_reply(&reply)?;
         }
         self.record_answer(input, input.compute_digest(), verdict);
@@ -347,8 +375,12 @@ impl<'a> BatchRun<'a> {
         let header = self
             .timestamps
             .create_command_header(dispatcher, &input.header);
+        self.call_watcher(|watcher, context| watcher.prepare_command(context.monitor, &command));
         let reply = self.authority.apply_command(&header, &command);
         self.monitor.check_command(dispatcher, &command, &reply)?;
+        self.call_watcher(|watcher, context| {
+            watcher.handle_command(context, input, &command, &reply)
+        });
         self.encode_reply(&reply)?;
         self.record_answer(input, input.compute_digest(), verdict);
         if let CommandReply::KeysRevoked { device } = reply {
@@ -369,6 +401,7 @@ impl<'a> BatchRun<'a> {
             return Ok(());
         };
         let timestamp_ms = self.timestamps.date_request(input.header.reference_height);
+        self.call_watcher(|watcher, context| watcher.record_path(context.monitor, train));
         let mut reply = self.authority.apply_request(train, timestamp_ms, request);
         (self.monitor).check_request(train, timestamp_ms, request, &reply)?;
         if input.header.value != REQUEST_TRAILER_FLAG {
@@ -376,6 +409,16 @@ impl<'a> BatchRun<'a> {
             reply.unconfirmed_mask = 0;
         }
         self.encode_reply(&reply)?;
+        let decision = std::mem::take(&mut self.decision);
+        let executed = ExecutedRequest {
+            train,
+            input,
+            request,
+            reply: &reply,
+            decision: &decision,
+        };
+        self.call_watcher(|watcher, context| watcher.handle_request(context, &executed));
+        self.decision = decision;
         self.record_answer(input, input_digest, verdict);
         Ok(())
     }

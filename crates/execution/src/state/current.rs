@@ -6,6 +6,7 @@ use super::image::{ImageReader, ImageWriter};
 use super::table::DeviceTable;
 use super::{ExecutedBatch, LastAnswers, batch};
 use crate::error::catch_panic;
+use crate::watcher::{Context, Watcher};
 use crate::{ExecutionError, Implementation};
 use std::sync::Arc;
 use vumara_authority::{Authority, Configuration, Layout, SafetyMonitor};
@@ -31,6 +32,8 @@ pub(super) struct CurrentState {
     pub(super) configurations: Configurations,
     /// See [`list_retired_flags`].
     pub(super) retired_flags: Vec<bool>,
+    /// Not replicated. Only an executor's state has one.
+    pub(super) watcher: Option<Watcher>,
 }
 
 /// Returns whether each block is retired, up to the last one that is.
@@ -80,7 +83,22 @@ impl CurrentState {
             retired_flags: list_retired_flags(&configuration.layout),
             configuration,
             configurations,
+            watcher: None,
         })
+    }
+
+    /// It takes linear time.
+    pub(super) fn create_watcher(&self) -> Watcher {
+        let context = Context {
+            layout: &self.configuration.layout,
+            roster: &self.roster,
+            table: &self.table,
+            monitor: &self.monitor,
+            time_ms: self.clock.get_time_ms(self.last_batch.height),
+        };
+        let answers = self.last_answers.iter().flatten().map(Arc::as_ref);
+        let tickets = self.authority.export_snapshot().tickets;
+        Watcher::restore(&context, &self.configuration, &tickets, answers)
     }
 
     /// Executes the child of the last batch.
@@ -94,6 +112,9 @@ impl CurrentState {
         let window_ms = self.configuration.parameters.confirmation_window_ms;
         self.authority.begin_batch(time_ms);
         self.monitor.begin_batch(time_ms);
+        if let Some(watcher) = &mut self.watcher {
+            watcher.begin_batch(time_ms);
+        }
         if let Some(dated_before_ms) = self.configurations.begin_batch(batch, time_ms, window_ms) {
             self.authority.expire_commands(dated_before_ms);
         }

@@ -19,6 +19,7 @@ pub use image::{
 };
 
 use crate::error::catch_panic;
+use crate::watcher::Watcher;
 use crate::{ExecutionError, Implementation};
 use checkpoint::ImageEncoder;
 use clock::convert_report_age;
@@ -178,11 +179,24 @@ impl StateMachine {
         }
     }
 
-    /// Returns the logical time of the last batch, or 0 under the rules of an earlier release.
-    pub(crate) fn get_logical_time_ms(&self) -> u64 {
-        match &self.state {
-            State::Released(_) => 0,
-            State::Current(state) => state.clock.get_time_ms(state.last_batch.height),
+    /// Makes later batches find the devices to notify, unless they do, or run under released rules.
+    pub(crate) fn start_watcher(&mut self) {
+        if let State::Current(state) = &mut self.state
+            && state.watcher.is_none()
+        {
+            // The state records a failure itself.
+            let height = state.last_batch.height;
+            state.watcher = (self
+                .failure
+                .run_guarded(height, || Ok(state.create_watcher())))
+            .ok();
+        }
+    }
+
+    pub(crate) fn watcher_mut(&mut self) -> Option<&mut Watcher> {
+        match &mut self.state {
+            State::Released(_) => None,
+            State::Current(state) => state.watcher.as_mut(),
         }
     }
 

@@ -262,6 +262,23 @@ fn a_lapsed_claim_notifies_the_train_that_it_delayed() {
 }
 
 #[test]
+fn a_completed_removal_notifies_the_sensor_and_the_follower() {
+    let mut gateway = Gateway::start(&[0, 2]);
+    let train = TrainId(1);
+    let commands = gateway.create_commands(&Command::BeginRemoval { train });
+    assert_eq!(gateway.execute_inputs(commands), [(TRAINS[1], true)]);
+    gateway.is_stepping = true;
+    for _ in 0..130 {
+        assert_eq!(gateway.execute_inputs([request_blocks(0, &[0, 1])]), []);
+    }
+    let reference_height = gateway.replica.last_batch.height;
+    let commands = (gateway.create_commands(&Command::CompleteRemoval { train }))
+        .map(|input| edit_header(&input, |header| header.reference_height = reference_height));
+    let expected = [1, TRAINS[0], TRAINS[1]].map(|device| (device, true));
+    assert_eq!(gateway.execute_inputs(commands), expected);
+}
+
+#[test]
 fn notifications_follow_the_newest_input_to_its_subscribed_connections() {
     let mut gateway = Gateway::start(&[0]);
     let (old_link, train) = (gateway.link, TRAINS[0]);
@@ -310,7 +327,12 @@ fn draw_request(rng: &mut SmallRng, reply: &TrainReply) -> Request {
     }
     let marks = rng.random::<u64>() | 1 << (path.len() - 1);
     path.truncate(if rng.random_bool(0.05) { 0 } else { path.len() });
-    Request::Move { path, marks }
+    match rng.random_range(0..8) {
+        0 => Request::Enter { path, marks },
+        1 => Request::Claim { path, marks },
+        2 => Request::Wait { path, marks },
+        _ => Request::Move { path, marks },
+    }
 }
 
 fn draw_command(rng: &mut SmallRng, train_count: u32) -> Command {
@@ -363,7 +385,7 @@ fn get_permission(reply: TrainReply) -> TrainReply {
 fn check_random_history(seed: u64) -> usize {
     let mut rng = SmallRng::seed_from_u64(seed);
     let mut gateway = Gateway::start(&[0, 4, 11, 15]);
-    // The accepted `Move` of each train that has not been notified since.
+    // The accepted request, other than a registration, of each train that has not been notified since.
     let mut current_requests = BTreeMap::new();
     let mut compared_count = 0;
     for step in 0..150 {
@@ -383,7 +405,7 @@ fn check_random_history(seed: u64) -> usize {
             if rng.random_bool([0.5, 0.1][usize::from(current_requests.contains_key(&train))]) {
                 let drawn = draw_request(&mut rng, &gateway.get_reply(train));
                 current_requests.remove(&train);
-                if matches!(&drawn, Request::Move { path, .. } if !path.is_empty()) {
+                if drawn.get_marks().is_some() && !drawn.get_path().is_empty() {
                     current_requests.insert(train, create_request(train, &drawn));
                 }
                 inputs.push(create_request(train, &drawn));
@@ -406,9 +428,11 @@ fn check_random_history(seed: u64) -> usize {
             let batch = Batch::new(parent, parent.view + 1, 0, Vec::new(), inputs);
             state.execute_batch(&batch).unwrap();
             let (stored, repeated) = (gateway.get_reply(train), get_reply(&state, train));
+            let ready = Outcome::Accepted(AuthorityEnd::Ready);
+            let has_become_ready = repeated.outcome == ready && stored.outcome != ready;
             assert_eq!(
-                get_permission(stored.clone()),
-                get_permission(repeated),
+                (get_permission(stored.clone()), false),
+                (get_permission(repeated), has_become_ready),
                 "seed={seed} step={step} train={train} outcome={:?}",
                 stored.outcome
             );
@@ -423,6 +447,7 @@ fn check_random_history(seed: u64) -> usize {
 
 #[test]
 fn a_train_whose_repetition_would_change_its_permission_has_been_notified() {
-    let compared_count: usize = (0..100).map(check_random_history).sum();
+    // In the last two, a train's own extension ends the claim that delays it.
+    let compared_count: usize = (0..100).chain([834, 3322]).map(check_random_history).sum();
     assert!(compared_count > 10_000, "compared_count={compared_count}");
 }

@@ -122,11 +122,13 @@ impl Process {
         let command = thread.commands.pop_front_if(|_| !is_busy);
         let has_finished = command.is_some();
         if let Some(command) = command {
-            (thread.executor).set_flow_status(self.ordering.node.get_flow_status(now));
             match thread.job.take() {
                 Some(job) => thread.executor.finish_batch(job.run()),
                 None => thread.executor.handle_command(command),
             }
+        }
+        if has_finished {
+            (thread.executor).set_flow_status(self.ordering.node.get_flow_status(now));
         }
         let output = thread.executor.poll(now);
         if let Some(chain) = output.chain.take() {

@@ -1,24 +1,30 @@
 //! Finds the trains and sensors that a dispatcher's command concerns.
 
-use super::pacer::Priority;
 use super::watches::Subject;
-use super::{Context, Notifier};
+use super::{Context, Priority, Watcher};
 use vumara_authority::{
-    BlockId, Command, CommandReply, Detection, Encoding, Restriction, RestrictionId, TrainId,
+    BlockId, Command, CommandReply, Detection, Restriction, RestrictionId, SafetyMonitor, TrainId,
 };
 use vumara_protocol::Input;
 
-impl Notifier {
-    /// Handles the executed command `input`, whose reply is `decision`.
-    pub(super) fn handle_command(&mut self, context: &Context<'_>, input: &Input, decision: &[u8]) {
-        let (Ok(command), Ok(reply)) = (
-            Command::decode(input.payload()),
-            CommandReply::decode(decision),
-        ) else {
-            return;
-        };
+impl Watcher {
+    /// Call it before the rules execute `command`.
+    pub(crate) fn prepare_command(&mut self, monitor: &SafetyMonitor, command: &Command) {
+        if let Command::CompleteRemoval { train } = *command.split_serial().0 {
+            self.record_path(monitor, train);
+        }
+    }
+
+    /// Handles `command`, which `input` carries.
+    pub(crate) fn handle_command(
+        &mut self,
+        context: &Context<'_>,
+        input: &Input,
+        command: &Command,
+        reply: &CommandReply,
+    ) {
         let command = command.split_serial().0;
-        self.refresh_shown_sensors(context, input, command, &reply);
+        self.refresh_shown_sensors(context, input, command, reply);
         if !matches!(
             reply,
             CommandReply::Applied | CommandReply::Imposed(_) | CommandReply::PartlyImposed { .. }
@@ -38,14 +44,14 @@ impl Notifier {
             Command::Lift { id } => {
                 (self.watches).outdate_subject(Subject::Restriction(id), Priority::Command);
                 match self.restricted_blocks.remove(&id) {
-                    Some(blocks) => self.outdate_holders(&blocks),
+                    Some(blocks) => self.outdate_holders(context, &blocks),
                     None => {
                         (self.watches).outdate_subject(Subject::BlockRestriction, Priority::Command)
                     }
                 }
             }
             Command::CompleteRemoval { train } => {
-                self.watches.set_held_blocks(train, &[]);
+                self.handle_releases(context, train);
                 self.watches.outdate_train(train, Priority::Command);
             }
             Command::PermitOnSight { train, .. }
@@ -113,16 +119,16 @@ impl Notifier {
                 if blocks.iter().any(|&block| context.layout.is_retired(block)) {
                     return self.outdate_all_trains();
                 }
-                self.outdate_holders(blocks);
+                self.outdate_holders(context, blocks);
                 restricted_blocks = blocks;
             }
         }
         self.restricted_blocks.insert(id, restricted_blocks.into());
     }
 
-    fn outdate_holders(&mut self, blocks: &[BlockId]) {
+    fn outdate_holders(&mut self, context: &Context<'_>, blocks: &[BlockId]) {
         for &block in blocks {
-            if let Some(holder) = self.watches.get_holder(block) {
+            if let Some(holder) = context.monitor.find_holder(block) {
                 self.watches.outdate_train(holder, Priority::Command);
             }
         }

@@ -1,12 +1,14 @@
 //! What each train's newest reply depends on, indexed by the events that outdate it.
 
-use super::pacer::Priority;
+use super::Priority;
 use std::collections::BTreeSet;
+use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
-use vumara_authority::{BlockId, Configuration, Detection, RestrictionId, SensorState, TrainId};
+use vumara_authority::{
+    BlockId, Configuration, Detection, RestrictionId, SafetyMonitor, SensorState, TrainId,
+};
 use vumara_protocol::prefetch::prefetch_item;
 
-const NO_HOLDER: TrainId = TrainId(u32::MAX);
 /// Set in a block's triggers if it may have watchers.
 const WATCHED_FLAG: u8 = 1 << (2 * StateSet::BIT_COUNT);
 
@@ -60,44 +62,42 @@ enum Status {
 }
 
 #[derive(Clone, Default)]
+#[repr(align(64))]
 pub(super) struct Watch {
     /// A hash of the newest request and reply, if an equal pair would need no work.
-    pub(super) fingerprint: Option<u64>,
+    pub(super) fingerprint: Option<NonZeroU32>,
     /// The logical time of the newest accepted request.
     pub(super) renewed_at_ms: u64,
     /// The blocks of the train's ticket.
     pub(super) awaited_blocks: Vec<BlockId>,
     status: Status,
-    held_blocks: Vec<BlockId>,
-    subjects: Vec<Subject>,
+    /// Ascending.
+    pub(super) subjects: Vec<Subject>,
 }
 
+const _: () = assert!(size_of::<Watch>() == 64);
+
 #[derive(Default)]
-pub(super) struct Watches {
+pub(crate) struct Watches {
     pub(super) trains: Vec<Watch>,
-    holders: Vec<TrainId>,
     /// Per block, the [`StateSet`] that outdates its holder's reply, and above it the one that
     /// outdates those of its watchers. An unchanged report reads only this byte.
     triggers: Vec<u8>,
     watchers: BTreeSet<(Subject, TrainId)>,
     /// The trains that have become pending, or whose priority has risen.
     pub(super) outdated_trains: Vec<(TrainId, Priority)>,
-    pub(super) released_blocks: Vec<BlockId>,
+    /// See [`Self::replace_subjects`].
+    new_subjects: Vec<Subject>,
     /// Suppresses [`Priority::Refresh`], since a backlog itself makes many blocks `Unknown`.
-    pub(super) has_backlog: bool,
+    pub(crate) has_backlog: bool,
 }
 
 impl Watches {
     /// Adds the blocks and trains of `configuration` that are missing.
     pub(super) fn grow_to(&mut self, configuration: &Configuration) {
         let block_count = configuration.layout.block_count() as usize;
-        self.holders.resize(block_count, NO_HOLDER);
         self.triggers.resize(block_count, 0);
         (self.trains).resize_with(configuration.train_count as usize, Watch::default);
-    }
-
-    pub(super) fn get_holder(&self, block: BlockId) -> Option<TrainId> {
-        (self.holders.get(block.index()).copied()).filter(|&holder| holder != NO_HOLDER)
     }
 
     #[inline]
@@ -106,14 +106,21 @@ impl Watches {
     }
 
     #[inline]
-    pub(super) fn handle_report(&mut self, block: BlockId, state: SensorState) {
+    pub(super) fn handle_report(
+        &mut self,
+        monitor: &SafetyMonitor,
+        block: BlockId,
+        state: SensorState,
+    ) {
         let (triggers, state_bit) = (self.triggers[block.index()], 1 << state as u8);
         if triggers & (state_bit | state_bit << StateSet::BIT_COUNT) == 0 {
             return;
         }
         let holder_states = StateSet(triggers & StateSet::ALL.0);
-        if let Some(priority) = self.rank_report(holder_states, state) {
-            self.outdate_train(self.holders[block.index()], priority);
+        if let Some(priority) = self.rank_report(holder_states, state)
+            && let Some(holder) = monitor.find_holder(block)
+        {
+            self.outdate_train(holder, priority);
         }
         let watched_states = StateSet(triggers >> StateSet::BIT_COUNT & StateSet::ALL.0);
         if let Some(priority) = self.rank_report(watched_states, state) {
@@ -152,7 +159,7 @@ impl Watches {
         priority: Priority,
     ) {
         let range = (*subjects.start(), TrainId(0))..=(*subjects.end(), TrainId(u32::MAX));
-        for (_, train) in Vec::from_iter(self.watchers.extract_if(range, |_| true)) {
+        for train in Vec::from_iter(self.watchers.range(range).map(|&(_, train)| train)) {
             self.outdate_train(train, priority);
         }
     }
@@ -161,60 +168,61 @@ impl Watches {
         self.outdate_watchers(subject..=subject, priority);
     }
 
-    fn outdate_block_watchers(&mut self, block: BlockId, priority: Priority) {
-        if self.triggers[block.index()] & WATCHED_FLAG != 0 {
+    #[inline]
+    pub(super) fn is_watched(&self, block: BlockId) -> bool {
+        self.triggers[block.index()] & WATCHED_FLAG != 0
+    }
+
+    /// The block then triggers nothing until a watcher's next request.
+    pub(super) fn outdate_block_watchers(&mut self, block: BlockId, priority: Priority) {
+        if self.is_watched(block) {
             self.outdate_subject(Subject::Block(block), priority);
             self.triggers[block.index()] &= StateSet::ALL.0;
         }
     }
 
-    pub(super) fn is_pending(&self, train: TrainId) -> bool {
+    pub(crate) fn is_pending(&self, train: TrainId) -> bool {
         let watch = self.trains.get(train.0 as usize);
         watch.is_some_and(|watch| matches!(watch.status, Status::Pending(_)))
     }
 
-    pub(super) fn mark_notified(&mut self, train: TrainId) {
+    pub(crate) fn mark_notified(&mut self, train: TrainId) {
         self.trains[train.0 as usize].status = Status::Notified;
     }
 
-    /// Forgets the subjects and the pending notification of the previous reply to `train`.
-    pub(super) fn reset_train(&mut self, train: TrainId) {
-        let watch = &mut self.trains[train.0 as usize];
-        watch.status = Status::Current;
-        for subject in watch.subjects.drain(..) {
+    pub(super) fn handle_release(&mut self, block: BlockId) {
+        self.outdate_block_watchers(block, Priority::Urgent);
+        self.triggers[block.index()] = 0;
+    }
+
+    #[inline]
+    pub(super) fn watch_held_block(&mut self, block: BlockId, detection: Detection) {
+        let triggers = &mut self.triggers[block.index()];
+        *triggers = *triggers & !StateSet::ALL.0 | StateSet::exclude_detection(detection).0;
+    }
+
+    pub(super) fn add_subject(&mut self, subject: Subject) {
+        self.new_subjects.push(subject);
+    }
+
+    pub(super) fn add_block_subject(&mut self, block: BlockId, states: StateSet) {
+        self.triggers[block.index()] |= WATCHED_FLAG | states.0 << StateSet::BIT_COUNT;
+        self.add_subject(Subject::Block(block));
+    }
+
+    /// Gives `train` the subjects that were added since the last call, and ends its notification.
+    pub(super) fn replace_subjects(&mut self, train: TrainId) {
+        let (watch, subjects) = (&mut self.trains[train.0 as usize], &mut self.new_subjects);
+        (watch.status, watch.fingerprint) = (Status::Current, None);
+        subjects.sort_unstable();
+        subjects.dedup();
+        for &subject in (watch.subjects.iter()).filter(|it| subjects.binary_search(it).is_err()) {
             self.watchers.remove(&(subject, train));
         }
-    }
-
-    pub(super) fn watch_subject(&mut self, train: TrainId, subject: Subject) {
-        if self.watchers.insert((subject, train)) {
-            self.trains[train.0 as usize].subjects.push(subject);
+        for &subject in (subjects.iter()).filter(|it| watch.subjects.binary_search(it).is_err()) {
+            self.watchers.insert((subject, train));
         }
-    }
-
-    pub(super) fn watch_block(&mut self, train: TrainId, block: BlockId, states: StateSet) {
-        self.triggers[block.index()] |= WATCHED_FLAG | states.0 << StateSet::BIT_COUNT;
-        self.watch_subject(train, Subject::Block(block));
-    }
-
-    /// Replaces the held blocks of `train`, and outdates the watchers of those granted or released.
-    pub(super) fn set_held_blocks(&mut self, train: TrainId, held: &[(BlockId, Detection)]) {
-        let mut blocks = std::mem::take(&mut self.trains[train.0 as usize].held_blocks);
-        for block in blocks.drain(..) {
-            if self.holders[block.index()] == train && held.iter().all(|it| it.0 != block) {
-                self.outdate_block_watchers(block, Priority::Urgent);
-                (self.holders[block.index()], self.triggers[block.index()]) = (NO_HOLDER, 0);
-                self.released_blocks.push(block);
-            }
-        }
-        for &(block, detection) in held {
-            if std::mem::replace(&mut self.holders[block.index()], train) != train {
-                self.outdate_block_watchers(block, Priority::Urgent);
-            }
-            let triggers = &mut self.triggers[block.index()];
-            *triggers = *triggers & !StateSet::ALL.0 | StateSet::exclude_detection(detection).0;
-            blocks.push(block);
-        }
-        self.trains[train.0 as usize].held_blocks = blocks;
+        watch.subjects.clear();
+        watch.subjects.append(subjects);
     }
 }

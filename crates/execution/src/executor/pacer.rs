@@ -1,5 +1,6 @@
 //! A token bucket per notified device.
 
+use crate::watcher::Priority;
 use std::collections::BTreeSet;
 use vumara_consensus::Micros;
 use vumara_protocol::DeviceId;
@@ -8,25 +9,13 @@ use vumara_protocol::prefetch::prefetch_item;
 /// A device's bucket gains one token per interval.
 pub const NOTIFICATION_INTERVAL_US: Micros = 100_000;
 
-/// A higher priority may take more tokens, so a flood of a lower one does not delay it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Priority {
-    /// A `Clear` was too old for a reply, or a new one has ended an `Unknown`. Dropped in a backlog.
-    Refresh,
-    /// Caused by a report or a request.
-    Urgent,
-    /// Caused by a dispatcher's command.
-    Command,
-}
-
-impl Priority {
-    /// The notifications that a device with a full bucket gets without delay.
-    fn burst_count(self) -> u64 {
-        match self {
-            Self::Refresh => 4,
-            Self::Urgent => 8,
-            Self::Command => 12,
-        }
+/// Returns how many notifications a device with a full bucket gets without delay. A higher priority
+/// may take more tokens, so a flood of a lower one does not delay it.
+fn get_burst_count(priority: Priority) -> u64 {
+    match priority {
+        Priority::Refresh => 4,
+        Priority::Urgent => 8,
+        Priority::Command => 12,
     }
 }
 
@@ -51,7 +40,7 @@ impl Pacer {
     /// Takes a token and returns true, or defers the notification until there is one.
     pub(super) fn take_token(&mut self, now: Micros, device: DeviceId, priority: Priority) -> bool {
         let full_time = &mut self.full_times[device.0 as usize];
-        let tolerance_us = (priority.burst_count() - 1) * NOTIFICATION_INTERVAL_US;
+        let tolerance_us = (get_burst_count(priority) - 1) * NOTIFICATION_INTERVAL_US;
         let due_time = full_time.saturating_sub(tolerance_us);
         if now < due_time {
             self.deferred.insert((due_time, device, priority));

@@ -1,0 +1,193 @@
+//! Finds the devices whose newest answers a batch outdates (journal/notifications.md).
+//!
+//! A notification grants nothing. So this code only reads inputs, replies and the monitor's tables,
+//! it serves all implementations of the rules, and its state is not replicated. A batch calls it
+//! right after each call of the rules, while the reply is in the cache.
+
+mod commands;
+mod requests;
+mod watches;
+
+pub(crate) use requests::ExecutedRequest;
+
+use crate::state::table::DeviceTable;
+use foldhash::HashMap;
+use vumara_authority::{
+    BlockId, Configuration, Encoding, Layout, Report, RestrictionId, SafetyMonitor, SegmentId,
+    SensorState, Ticket, TrainId, TrainReply,
+};
+use vumara_protocol::prefetch::visit_prefetched;
+use vumara_protocol::{
+    Answer, DeviceClass, DeviceId, DeviceRoster, Input, InputKind, REPORT_STATE_MASK,
+};
+use watches::{Subject, Watches};
+
+/// Why a device is notified.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Priority {
+    /// A `Clear` was too old for a reply, or a new one has ended an `Unknown`. Dropped in a backlog.
+    Refresh,
+    /// Any other report or request.
+    Urgent,
+    /// A dispatcher's command.
+    Command,
+}
+
+/// The state after the call of the rules.
+pub(crate) struct Context<'a> {
+    pub(crate) layout: &'a Layout,
+    pub(crate) roster: &'a DeviceRoster,
+    pub(crate) table: &'a DeviceTable,
+    pub(crate) monitor: &'a SafetyMonitor,
+    /// In logical time.
+    pub(crate) time_ms: u64,
+}
+
+impl Context<'_> {
+    fn find_block(&self, segment: SegmentId) -> Option<BlockId> {
+        (self.layout.contains_segment(segment)).then(|| self.layout.segment_block(segment))
+    }
+
+    /// Returns the state and reference height of the sensor's last input, if that is a report.
+    fn find_last_report(&self, block: BlockId) -> Option<(SensorState, u64)> {
+        use SensorState::{Clear, Disturbed, Occupied};
+        let device = self.roster.get_device_id(DeviceClass::Sensor(block.0))?;
+        let session = self.table.load_session(device);
+        let header = &session.last_input;
+        let clear = match header.reference_height < session.height {
+            true => Clear,
+            false => Disturbed,
+        };
+        let states = [clear, Occupied, Disturbed, clear];
+        let state = states[usize::from(header.value & REPORT_STATE_MASK)];
+        (header.kind == InputKind::Report).then_some((state, header.reference_height))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Watcher {
+    pub(crate) watches: Watches,
+    /// The blocks in which replies show each restriction that was imposed since the last restore or
+    /// change. The map's iteration order reaches no result.
+    restricted_blocks: HashMap<RestrictionId, Box<[BlockId]>>,
+    outdated_sensors: Vec<(BlockId, Priority)>,
+    /// See [`Self::record_path`].
+    previous_path: Vec<SegmentId>,
+    /// The logical time of the last batch.
+    time_ms: u64,
+}
+
+impl Watcher {
+    /// Builds the watches from `tickets` and the trains' last answers. It notifies nobody: the
+    /// replicas that executed the earlier batches have done so.
+    pub(crate) fn restore<'a>(
+        context: &Context<'_>,
+        configuration: &Configuration,
+        tickets: &[Ticket],
+        answers: impl Iterator<Item = &'a Answer>,
+    ) -> Self {
+        let mut watcher = Self {
+            time_ms: context.time_ms,
+            ..Self::default()
+        };
+        watcher.watches.grow_to(configuration);
+        for ticket in tickets {
+            let watch = &mut watcher.watches.trains[ticket.train.0 as usize];
+            let blocks = (ticket.entries.iter()).filter_map(|it| context.find_block(it.segment));
+            (watch.awaited_blocks, watch.renewed_at_ms) = (blocks.collect(), ticket.renewed_at_ms);
+        }
+        for answer in answers {
+            if let Some(DeviceClass::Train(train)) = context.roster.classify_device(answer.device)
+                && let Ok(reply) = TrainReply::decode(&answer.decision)
+            {
+                watcher.handle_description(context, TrainId(train), &reply);
+            }
+        }
+        watcher.outdated_sensors.clear();
+        watcher
+    }
+
+    /// Advances the logical time.
+    pub(crate) fn begin_batch(&mut self, time_ms: u64) {
+        if self.time_ms < time_ms {
+            let subjects = Subject::Expiry(self.time_ms)..=Subject::Expiry(time_ms - 1);
+            self.watches.outdate_watchers(subjects, Priority::Urgent);
+            self.time_ms = time_ms;
+        }
+    }
+
+    pub(crate) fn handle_reports(&mut self, monitor: &SafetyMonitor, reports: &[Report]) {
+        visit_prefetched(
+            &mut self.watches,
+            reports.iter(),
+            |watches, report| watches.prefetch_block(report.block),
+            |watches, report| {
+                let state = match (report.state, report.timestamp_ms) {
+                    (SensorState::Clear, u64::MAX) => SensorState::Disturbed,
+                    (state, _) => state,
+                };
+                watches.handle_report(monitor, report.block, state);
+            },
+        );
+    }
+
+    /// Handles the change to `configuration`. It retires no held block, so it can alter only an obstacle.
+    pub(crate) fn handle_change(&mut self, configuration: &Configuration) {
+        self.watches.grow_to(configuration);
+        let subjects = Subject::Block(BlockId(0))..=Subject::Block(BlockId(u32::MAX));
+        self.watches.outdate_watchers(subjects, Priority::Command);
+        // Restrictions inherit blocks.
+        self.restricted_blocks.clear();
+    }
+
+    /// Records the path of `train` before an input that can release its blocks.
+    #[inline]
+    pub(crate) fn record_path(&mut self, monitor: &SafetyMonitor, train: TrainId) {
+        monitor.get_path(train).clone_into(&mut self.previous_path);
+    }
+
+    /// Handles the blocks that `train` has released since [`Self::record_path`].
+    fn handle_releases(&mut self, context: &Context<'_>, train: TrainId) {
+        for &segment in &self.previous_path {
+            let block = context.layout.segment_block(segment);
+            if context.monitor.find_holder(block) != Some(train) {
+                self.watches.handle_release(block);
+                self.outdated_sensors.push((block, Priority::Urgent));
+            }
+        }
+    }
+
+    /// Notifies the sensor of each of `blocks` whose `Clear` is too old for `input`.
+    fn refresh_sensors(
+        &mut self,
+        context: &Context<'_>,
+        input: &Input,
+        blocks: impl Iterator<Item = BlockId> + Clone,
+    ) {
+        if self.watches.has_backlog {
+            return;
+        }
+        (blocks.clone()).for_each(|block| context.table.prefetch_record(DeviceId(block.0)));
+        for block in blocks {
+            if let Some((SensorState::Clear, reference_height)) = context.find_last_report(block)
+                && reference_height < input.header.reference_height
+            {
+                self.outdated_sensors.push((block, Priority::Refresh));
+            }
+        }
+    }
+
+    /// Returns the devices that have been outdated since the last call. They may repeat.
+    pub(crate) fn take_outdated_devices(
+        &mut self,
+        roster: &DeviceRoster,
+    ) -> Vec<(DeviceId, Priority)> {
+        let sensors = (self.outdated_sensors.drain(..))
+            .map(|(block, priority)| (DeviceClass::Sensor(block.0), priority));
+        let trains = (self.watches.outdated_trains.drain(..))
+            .map(|(train, priority)| (DeviceClass::Train(train.0), priority));
+        (sensors.chain(trains))
+            .filter_map(|(class, priority)| Some((roster.get_device_id(class)?, priority)))
+            .collect()
+    }
+}

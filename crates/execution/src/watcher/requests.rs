@@ -1,0 +1,226 @@
+//! Derives a train's watch, and the sensors that it needs, from a request and its reply.
+
+use super::watches::{StateSet, Subject};
+use super::{Context, Priority, Watcher};
+use arrayvec::ArrayVec;
+use foldhash::fast::FixedState;
+use std::hash::BuildHasher;
+use std::num::NonZeroU32;
+use vumara_authority::{
+    AuthorityEnd, BlockId, Detection, MAX_PATH_LENGTH, Obstacle, Outcome, Request, SegmentId,
+    TICKET_LIFETIME_MS, TrainId, TrainReply,
+};
+use vumara_protocol::Input;
+use vumara_protocol::prefetch::{prefetch_item, prefetch_value};
+
+type BlockList = ArrayVec<BlockId, MAX_PATH_LENGTH>;
+
+/// A request whose reply has passed the monitor.
+pub(crate) struct ExecutedRequest<'a> {
+    pub(crate) train: TrainId,
+    pub(crate) input: &'a Input,
+    pub(crate) request: &'a Request,
+    pub(crate) reply: &'a TrainReply,
+    /// The encoding of `reply`.
+    pub(crate) decision: &'a [u8],
+}
+
+impl Watcher {
+    #[inline]
+    pub(crate) fn prefetch_train(&self, train: TrainId) {
+        prefetch_item(&self.watches.trains, train.0 as usize);
+    }
+
+    /// Prefetches what only the watches of [`Self::prefetch_train`] and the layout point to.
+    pub(crate) fn prefetch_requests(&self, context: &Context<'_>, requests: &[(TrainId, Request)]) {
+        for (train, request) in requests {
+            let watch = &self.watches.trains[train.0 as usize];
+            prefetch_value(watch.subjects.as_slice());
+            prefetch_value(watch.awaited_blocks.as_slice());
+            let path = request.get_path();
+            let ends = [path.first(), path.last()].into_iter().flatten();
+            (ends.filter_map(|&segment| context.find_block(segment)))
+                .for_each(|block| self.watches.prefetch_block(block));
+        }
+    }
+
+    /// Call [`Self::record_path`] before the rules.
+    #[inline]
+    pub(crate) fn handle_request(&mut self, context: &Context<'_>, executed: &ExecutedRequest<'_>) {
+        let hash = FixedState::default().hash_one((executed.input.payload(), executed.decision));
+        let (fingerprint, index) = (NonZeroU32::new(hash as u32 | 1), executed.train.0 as usize);
+        let watch = &mut self.watches.trains[index];
+        if matches!(executed.reply.outcome, Outcome::Accepted(_)) {
+            watch.renewed_at_ms = context.time_ms;
+        }
+        if watch.fingerprint != fingerprint {
+            let is_repeatable = self.handle_changed_request(context, executed);
+            self.watches.trains[index].fingerprint = fingerprint.filter(|_| is_repeatable);
+        }
+    }
+
+    /// Returns whether an equal request and reply would need no work.
+    fn handle_changed_request(
+        &mut self,
+        context: &Context<'_>,
+        executed: &ExecutedRequest<'_>,
+    ) -> bool {
+        let ExecutedRequest {
+            train,
+            input,
+            reply,
+            ..
+        } = *executed;
+        self.handle_releases(context, train);
+        for held in &reply.authority {
+            let block = context.layout.segment_block(held.segment);
+            if self.watches.is_watched(block) && self.is_granted(held.segment) {
+                self.watches.outdate_block_watchers(block, Priority::Urgent);
+            }
+        }
+        let unknown_blocks = (reply.authority.iter())
+            .filter(|held| held.detection == Detection::Unknown)
+            .map(|held| context.layout.segment_block(held.segment));
+        self.refresh_sensors(context, input, unknown_blocks.clone());
+        if let Outcome::Accepted(end) = reply.outcome {
+            self.handle_path(context, executed, end);
+        }
+        let is_repeatable = self.handle_description(context, train, reply);
+        // The queue decided before this extension, after which the claimant may wait for the train.
+        let subjects = &self.watches.trains[train.0 as usize].subjects;
+        if subjects.iter().any(|it| matches!(it, Subject::Ticket(_)))
+            && (reply.authority.last()).is_some_and(|held| self.is_granted(held.segment))
+        {
+            self.watches.outdate_train(train, Priority::Urgent);
+        }
+        is_repeatable && unknown_blocks.count() == 0
+    }
+
+    /// Returns whether the train held neither `segment` nor its reverse before its request.
+    fn is_granted(&self, segment: SegmentId) -> bool {
+        (self.previous_path.iter()).all(|previous| previous.0 / 2 != segment.0 / 2)
+    }
+
+    /// Handles the part of an accepted request's path that the train does not hold.
+    fn handle_path(
+        &mut self,
+        context: &Context<'_>,
+        executed: &ExecutedRequest<'_>,
+        end: AuthorityEnd,
+    ) {
+        let (obstruction, held_count) = (end.get_obstruction(), executed.reply.authority.len());
+        let mut blocks = BlockList::new();
+        if obstruction.is_some() || end == AuthorityEnd::Ready {
+            let segments = executed.request.get_path().iter().take(MAX_PATH_LENGTH);
+            blocks.extend((segments.skip(held_count)).map_while(|&it| context.find_block(it)));
+        } else if held_count == 0 {
+            // A deregistration deletes the yield orders that name the train.
+            (self.watches).outdate_subject(Subject::Command, Priority::Urgent);
+        }
+        let obstacle_index =
+            obstruction.and_then(|it| blocks.iter().position(|&block| block == it.0));
+        if let (Some((_, Obstacle::Unknown)), Some(index)) = (obstruction, obstacle_index) {
+            // The reply names only the first such block, and each would cost three rounds.
+            self.refresh_sensors(context, executed.input, blocks[index..].iter().copied());
+        }
+        let claim_marks = match executed.request {
+            Request::Wait { .. } => 0,
+            request => request.get_marks().unwrap_or(0),
+        };
+        let mark_index = (obstacle_index.unwrap_or(0)..blocks.len())
+            .find(|index| claim_marks >> (held_count + index) & 1 != 0);
+        blocks.truncate(mark_index.map_or(0, |index| index + 1));
+        let awaited_blocks = &mut self.watches.trains[executed.train.0 as usize].awaited_blocks;
+        if awaited_blocks[..] != blocks[..] {
+            blocks[..].clone_into(awaited_blocks);
+            (self.watches).outdate_subject(Subject::Ticket(executed.train), Priority::Urgent);
+        }
+    }
+
+    /// Makes `train` watch what `reply` shows. Returns whether an equal reply would need no work.
+    pub(crate) fn handle_description(
+        &mut self,
+        context: &Context<'_>,
+        train: TrainId,
+        reply: &TrainReply,
+    ) -> bool {
+        let mut has_block_restriction = false;
+        for held in &reply.authority {
+            // The stored answer of a removed train lists blocks that it no longer holds.
+            if let Some(block) = context.find_block(held.segment)
+                && context.monitor.find_holder(block) == Some(train)
+            {
+                self.watches.watch_held_block(block, held.detection);
+            }
+            has_block_restriction |= held.is_stopped || held.speed_limit_kmh.is_some();
+        }
+        if has_block_restriction {
+            self.watches.add_subject(Subject::BlockRestriction);
+        }
+        if let Some(id) = reply.stop_order {
+            self.watches.add_subject(Subject::Restriction(id));
+        }
+        let is_repeatable = match reply.outcome {
+            Outcome::Accepted(end) => (end.get_obstruction())
+                .filter(|&(block, _)| context.layout.contains_block(block))
+                .is_none_or(|(block, obstacle)| {
+                    self.watch_obstacle(context, train, block, obstacle)
+                }),
+            _ => false,
+        };
+        self.watches.replace_subjects(train);
+        is_repeatable
+    }
+
+    /// Returns whether an equal reply would need no work.
+    fn watch_obstacle(
+        &mut self,
+        context: &Context<'_>,
+        train: TrainId,
+        block: BlockId,
+        obstacle: Obstacle,
+    ) -> bool {
+        let (states, is_repeatable) = match obstacle {
+            Obstacle::Held { holder } if context.monitor.find_holder(block) == Some(holder) => {
+                (StateSet::default(), true)
+            }
+            Obstacle::Held { holder } => {
+                self.watch_claim(context, train, holder);
+                (StateSet::default(), false)
+            }
+            Obstacle::Closed { id } => {
+                self.watches.add_subject(Subject::Restriction(id));
+                (StateSet::default(), true)
+            }
+            Obstacle::Occupied => (StateSet::exclude_detection(Detection::Occupied), true),
+            Obstacle::Unknown => (StateSet::exclude_detection(Detection::Unknown), false),
+            Obstacle::AwaitingClear => {
+                self.outdated_sensors.push((block, Priority::Urgent));
+                (StateSet::ALL, false)
+            }
+        };
+        self.watches.add_block_subject(block, states);
+        is_repeatable
+    }
+
+    /// Watches what can end a reservation, withholding, yield order or queue claim of `claimant`.
+    fn watch_claim(&mut self, context: &Context<'_>, train: TrainId, claimant: TrainId) {
+        self.watches.add_subject(Subject::Command);
+        let Some(watch) = (self.watches.trains.get(claimant.0 as usize))
+            .filter(|watch| claimant != train && !watch.awaited_blocks.is_empty())
+        else {
+            return;
+        };
+        let expiry_ms = watch.renewed_at_ms + TICKET_LIFETIME_MS;
+        if expiry_ms < context.time_ms {
+            return;
+        }
+        for block in BlockList::from_iter(watch.awaited_blocks.iter().copied()) {
+            let last_state = context.find_last_report(block).map(|report| report.0);
+            let states = last_state.map_or(StateSet::ALL, StateSet::exclude_state);
+            self.watches.add_block_subject(block, states);
+        }
+        self.watches.add_subject(Subject::Ticket(claimant));
+        self.watches.add_subject(Subject::Expiry(expiry_ms));
+    }
+}
