@@ -281,7 +281,7 @@ class Planner:
         if path and self._is_kept(0):
             unoccupied = (Detection.CLEAR, Detection.UNKNOWN)
             stray |= {i for i in answered if i > first_missing and is_stray(i, unoccupied)}
-        if near_half and areas[path[first_missing][0]].train.reply:
+        if near_half and self._is_kept(0) and areas[path[first_missing][0]].train.reply:
             is_unused = all(is_stray(index, [Detection.CLEAR]) for index in near_half)
             stray.update(near_half if is_unused else ())
         for index in sorted(stray, reverse=True):
