@@ -4,13 +4,15 @@ The Python client was built from the same specification as the Rust one, without
 
 ## Notifications
 
-40 trials per row, each train with its own client, all 82 clients in one thread. One run, with a tick interval of 10 ms.
+40 trials per row, each train with its own client, all 82 clients in one thread. Three runs, with a tick interval of 10 ms.
 
-| From an event to the permission | b7aab04, median and longest | Now |
+| From an event to the permission | b7aab04: median; longest | Now |
 |---|---|---|
-| Stop order, from its certificate | 1.0 and 2.0 s | 19 and 54 ms |
-| Unexpected `Occupied` | 1.0 and 2.0 s | 33 and 54 ms |
-| Handover, if the leader releases at once | 3.0 and 4.0 s | 47 and 77 ms |
+| Stop order, from its certificate | 1.0; 2.0 s | 8 to 10; 17 to 24 ms |
+| Unexpected `Occupied` | 1.0; 2.0 s | 23 to 26; 38 to 40 ms |
+| Handover, if the leader releases at once | 3.0; 4.0 s | 28 to 29; 41 to 57 ms |
+
+One round over all 82 clients takes a median of 4 to 5 ms, with the script's own work and 1 ms of sleep. So polls were not optimized.
 
 An `Occupied` of 0.5 s inside a granted path reached the train in 31 of 120 trials before, and in 360 of 360 now. A fourth run, at a load average over 100,
 ended early: a permission shrank after the pulse's window, which fits an answer that came over 1.5 s late.

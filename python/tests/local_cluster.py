@@ -75,8 +75,12 @@ class LocalCluster:
         self.keys = {}
         for key_file in (self.directory / "devices").glob("*.keys"):
             self.keys |= load_device_keys(key_file, self.config)
-        fault = f'[[faults]]\nkind = "wrong_replies"\nreplicas = {list(liars)}\n'
-        (self.directory / "liars.toml").write_text(f"duration_s = 3600\n{fault}")
+        self.choose_lie("contents")
+
+    def choose_lie(self, variant: str) -> None:
+        """Set the variant of `wrong_replies` for the liars that start later."""
+        fault = f'kind = "wrong_replies"\nvariant = "{variant}"\nreplicas = {list(self.liars)}\n'
+        (self.directory / "liars.toml").write_text(f"duration_s = 3600\n[[faults]]\n{fault}")
 
     def __enter__(self):
         try:

@@ -1,4 +1,4 @@
-"""Notifications from 7 replica processes. No train repeats its request by itself here."""
+"""Notifications from 7 replica processes, of which 2 lie. No application repeats a request."""
 
 import pytest
 from local_cluster import TIMEOUT_S, LocalCluster
@@ -45,12 +45,14 @@ class Railway:
         self.wait_until(lambda: self.dispatcher.reply)
 
 
-@pytest.mark.parametrize("liars", [(), (0, 1)], ids=["correct", "2 liars"])
-def test_release_occupancy_and_stop_reach_a_train_that_asked_once(tmp_path, liars):
+@pytest.mark.parametrize("lie", ["contents", "forged_notifications", "flooded_notifications"])
+def test_release_occupancy_and_stop_reach_a_train_that_asked_once(tmp_path, lie):
     # No periodic report ends the wait for a `CLEAR` after the release.
     parameters = f"{PARAMETERS}report_interval_ms = 30000\n"
+    cluster = LocalCluster(tmp_path, LAYOUT, parameters, liars=(0, 1))
+    cluster.choose_lie(lie)
     with (
-        LocalCluster(tmp_path, LAYOUT, parameters, liars) as cluster,
+        cluster,
         cluster.connect_client() as gateway,
         cluster.connect_client() as follower_client,
         cluster.connect_client() as leader_client,
