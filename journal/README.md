@@ -40,6 +40,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [output-voting](output-voting.md): how each replica answers every input cheaply.
 - [gateway-frames](gateway-frames.md): fewer bytes per input for gateways.
 - [radio](radio.md): slow links, outages and overload at the device.
+- [flow-control](flow-control.md): receipts instead of resend timers, and outages of thin links.
 - [python-reactions](python-reactions.md): notifications and receipts in the Python client.
 - [outside-client](outside-client.md): a client built from the protocol documents, and SUMO as a check.
 

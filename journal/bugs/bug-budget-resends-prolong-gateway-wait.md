@@ -1,4 +1,4 @@
-# A Rust gateway waited 10 s after replicas had rejoined their peers (partly open)
+# A Rust gateway waited 10 s after replicas had rejoined their peers
 
 - **Found by:** A model tester, in [the fix for a gateway's wait](bug-short-stall-blocks-gateway.md), in 7 of 16 rounds.
 - **Symptom:** A gateway of 20 sensors reached 4 replicas, of which 2 briefly lost their peers. After the heal its wait took 9.5 to 10.3 s.
@@ -7,5 +7,5 @@
 - **Test:** `acknowledged_resends_of_the_budget_do_not_postpone_the_other_reports` in `crates/client/tests/gateway.rs` failed before.
   In 9 rounds of the tester's script, the longest wait is now 1.46 s, and 1.56 s in Python. The script still fails for that reason.
 - **Cost:** A flag per device.
-- **Open:** The client cannot tell this loss from an overload, so it resends only after a report interval. Resending sooner would multiply an overload.
-  The expected failure is `awaited_reports_keep_the_deadline_after_a_loss_that_the_client_cannot_see`.
+- **Later:** [Receipts](../flow-control.md) tell this loss from an overload, and replaced the budget.
+  The test is `awaited_reports_keep_the_deadline_after_a_loss_that_the_client_cannot_see`.
