@@ -7,6 +7,7 @@ Expected: its two logs hold no yes and no vote for one owner in one ballot, in a
 `--control` restarts replica 6 from its current data directory. Reads format version 2 of the log.
 """
 
+import io
 import shutil
 import signal
 import struct
@@ -18,6 +19,28 @@ from support import Cluster, require, run_case
 
 SECTOR_BYTES, PAYLOAD_BYTES = 512, 488
 STATEMENTS_TAG, ECHO_TAG, VOTES_TAG = 6, 0, 2
+
+
+def decompress_write(payload: bytes) -> bytes:
+    """Return the records of a write, which may be one LZ4 block."""
+    if payload[:1] != b"\x02":
+        return payload
+    (length,) = struct.unpack_from("<I", payload, 1)
+    block, output = io.BytesIO(payload[5 : 5 + length]), bytearray()
+
+    def read_length(nibble: int) -> int:
+        total, is_continued = nibble, nibble == 15
+        while is_continued:
+            (byte,) = block.read(1)
+            total, is_continued = total + byte, byte == 255
+        return total
+
+    while token := block.read(1):
+        output += block.read(read_length(token[0] >> 4))
+        if distance := int.from_bytes(block.read(2), "little"):
+            for _ in range(4 + read_length(token[0] & 15)):
+                output.append(output[-distance])
+    return bytes(output)
 
 
 def iter_writes(data_directory: Path):
@@ -34,7 +57,7 @@ def iter_writes(data_directory: Path):
                     index + 1,
                 )
                 if expected_index == sector_count:
-                    yield payload
+                    yield decompress_write(payload)
 
 
 def read_votes(data_directory: Path, signer: int) -> set[tuple[int, int, int, bool]]:

@@ -1,6 +1,7 @@
-//! The compact encoding of a list of inputs that is sorted by device: about 7 bytes per report.
+//! The inputs of a batch, sorted by device, in one of two encodings.
 //!
-//! Each input is a flag byte and LEB128 integers, relative to the previous input:
+//! From batch version 4 on they are the byte 255, and then as in [`crate::PackedInputs`].
+//! In the earlier encoding, which takes about twice the bytes, each input is a flag byte and LEB128 integers, relative to the previous input:
 //!
 //! | Field | Encoding |
 //! |---|---|
@@ -11,12 +12,17 @@
 //! | `reference_height` | the zigzag difference from that of the previous input that is no open |
 //! | payload | length and bytes, for requests and commands, and with bit 7 |
 
+use crate::packed_inputs::{unpack_inputs, write_inputs};
 use crate::reader::Reader;
 use crate::{
     DecodeError, DeviceId, INPUT_HEADER_BYTES, Input, InputHeader, InputKind, InputList, InputRef,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
+/// Starts the packed encoding. It is no valid flag byte.
+const PACKED_MARKER: u8 = u8::MAX;
+/// More inputs than the 7 largest sets of a tick have.
+const MAX_PACKED_INPUTS: u32 = 1 << 20;
 const GENERATION_FLAG: u8 = 1 << 5;
 const SESSION_FLAG: u8 = 1 << 6;
 /// The opens in stored batches of version 1 have no payload length.
@@ -153,9 +159,39 @@ impl EncodedInputs {
         Self::from(&InputList::from_iter(inputs))
     }
 
+    /// Packs `inputs`, which have strictly ascending slots and are within their payload limits.
+    pub fn pack(inputs: &[InputRef<'_>]) -> Self {
+        let mut bytes = Vec::with_capacity(8 * inputs.len());
+        if !inputs.is_empty() {
+            bytes.push(PACKED_MARKER);
+            write_inputs(&mut bytes, inputs.len(), inputs.iter().copied());
+        }
+        Self {
+            input_count: inputs.len() as u32,
+            bytes,
+        }
+    }
+
+    /// Returns the inputs if they are packed.
+    fn unpack(&self) -> Result<Option<InputList>, DecodeError> {
+        let Some((&PACKED_MARKER, packed)) = self.bytes.split_first() else {
+            return Ok(None);
+        };
+        let inputs = unpack_inputs(packed, self.input_count.min(MAX_PACKED_INPUTS) as usize)?;
+        match inputs.len() == self.input_count as usize {
+            true => Ok(Some(inputs)),
+            false => Err(DecodeError::invalid_field("input_count", self.input_count)),
+        }
+    }
+
     /// Decodes all inputs. Their devices are in ascending order. Memory use is at most 10 times
-    /// the encoded length.
+    /// the encoded length, or that of 2^20 inputs if they are packed.
     pub fn decode(&self) -> Result<Vec<Input>, DecodeError> {
+        if let Some(inputs) = self.unpack()? {
+            let mut decoded = Vec::with_capacity(inputs.len());
+            decoded.extend(inputs.iter().map(Input::from));
+            return Ok(decoded);
+        }
         let mut inputs = Vec::with_capacity(self.check_input_count()?);
         self.visit_inputs(|input| inputs.push(input.into()))?;
         Ok(inputs)
@@ -163,10 +199,14 @@ impl EncodedInputs {
 
     /// Like [`Self::decode`], and passes each input to `inspect`.
     #[inline]
-    pub fn decode_list<'a>(
-        &'a self,
-        mut inspect: impl FnMut(InputRef<'a>),
+    pub fn decode_list(
+        &self,
+        mut inspect: impl FnMut(InputRef<'_>),
     ) -> Result<InputList, DecodeError> {
+        if let Some(inputs) = self.unpack()? {
+            inputs.iter().for_each(inspect);
+            return Ok(inputs);
+        }
         let byte_count = self.check_input_count()? * INPUT_HEADER_BYTES + self.bytes.len();
         let mut inputs = InputList::with_byte_capacity(byte_count);
         self.visit_inputs(|input| {
@@ -186,10 +226,11 @@ impl EncodedInputs {
 
     /// Passes each input to `visit`, up to the first error.
     #[inline]
-    pub fn visit_inputs<'a>(
-        &'a self,
-        mut visit: impl FnMut(InputRef<'a>),
-    ) -> Result<(), DecodeError> {
+    pub fn visit_inputs(&self, mut visit: impl FnMut(InputRef<'_>)) -> Result<(), DecodeError> {
+        if let Some(inputs) = self.unpack()? {
+            inputs.iter().for_each(visit);
+            return Ok(());
+        }
         let mut reader = Reader(&self.bytes);
         let mut previous = InputHeader::default();
         for _ in 0..self.input_count {

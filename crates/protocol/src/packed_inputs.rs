@@ -60,18 +60,26 @@ impl PackedInputs {
     /// Decodes at most `max_input_count` inputs, whose slots are strictly ascending. They still
     /// need [`InputRef::validate`]. The list has at most 31 bytes per input plus 8 per encoded byte.
     pub fn unpack(&self, max_input_count: usize) -> Result<InputList, DecodeError> {
-        let (mut reader, mut inputs) = (Reader(&self.bytes), InputList::default());
-        let mut next_slot = 0;
-        read_inputs(&mut reader, max_input_count, &mut inputs, |header| {
-            if header.slot() < next_slot {
-                return Err(DecodeError::invalid_field("slot", header.slot()));
-            }
-            next_slot = header.slot() + 1;
-            Ok(())
-        })?;
-        reader.expect_end()?;
-        Ok(inputs)
+        unpack_inputs(&self.bytes, max_input_count)
     }
+}
+
+/// See [`PackedInputs::unpack`].
+pub(crate) fn unpack_inputs(
+    bytes: &[u8],
+    max_input_count: usize,
+) -> Result<InputList, DecodeError> {
+    let (mut reader, mut inputs) = (Reader(bytes), InputList::default());
+    let mut next_slot = 0;
+    read_inputs(&mut reader, max_input_count, &mut inputs, |header| {
+        if header.slot() < next_slot {
+            return Err(DecodeError::invalid_field("slot", header.slot()));
+        }
+        next_slot = header.slot() + 1;
+        Ok(())
+    })?;
+    reader.expect_end()?;
+    Ok(inputs)
 }
 
 /// Appends the `input_count` `inputs`. They may be in any order, which only costs bytes.

@@ -198,6 +198,12 @@ impl NamedFile {
             .describe_failure("write", &self.path)
     }
 
+    /// See [`File::bypass_page_cache`].
+    pub fn into_uncached(self) -> Self {
+        self.file.bypass_page_cache();
+        self
+    }
+
     fn write_back(&self) -> Result<(), StorageError> {
         self.file.write_back().describe_failure("write", &self.path)
     }

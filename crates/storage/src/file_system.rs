@@ -39,6 +39,10 @@ pub trait File: Send + Sync {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Writes all of `bytes` at `offset`. A gap beyond the previous end reads as zeros.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Lets later writes bypass the page cache where that is possible, so that each passes only its
+    /// own sectors to the device instead of whole pages. Their offsets, lengths and addresses must
+    /// then be multiples of [`crate::SECTOR_BYTES`]. Durability still needs [`Self::sync`].
+    fn bypass_page_cache(&self) {}
     /// Passes earlier writes to the device and waits for it. It makes nothing durable, and so needs
     /// neither a cache flush nor a commit of the file system's journal.
     fn write_back(&self) -> io::Result<()>;
@@ -165,6 +169,18 @@ impl File for fs::File {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.write_all_at(bytes, offset)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn bypass_page_cache(&self) {
+        use rustix::fs::{AtFlags, OFlags, StatxFlags, fcntl_getfl, fcntl_setfl, statx};
+        // Both are 0 if the kernel or the file system states no support for direct I/O.
+        let alignments = statx(self, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN)
+            .map_or([0; 2], |it| [it.stx_dio_mem_align, it.stx_dio_offset_align]);
+        if alignments.map(|it| crate::SECTOR_BYTES.is_multiple_of(it as usize)) == [true; 2] {
+            // After a failure the writes stay buffered, which is as durable.
+            _ = fcntl_getfl(self).and_then(|flags| fcntl_setfl(self, flags | OFlags::DIRECT));
+        }
     }
 
     fn write_back(&self) -> io::Result<()> {

@@ -494,6 +494,40 @@ fn a_log_without_spare_segments_does_not_wait_for_pacing() {
 }
 
 #[test]
+fn compressed_writes_of_any_length_are_read_back_from_a_real_disk() {
+    let path = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let file_system = Arc::new(vumara_storage::OsFileSystem);
+    DataDirectory::initialize(file_system.clone(), path.path(), IDENTITY, OPTIONS).unwrap();
+    let open_log = || {
+        let directory = DataDirectory::open(file_system.clone(), path.path(), IDENTITY).unwrap();
+        match directory.open_log(OPTIONS).unwrap() {
+            LogState::Intact { log, records } => (log, records),
+            LogState::Lost(loss) => panic!("{loss}"),
+        }
+    };
+    let (mut log, mut expected) = (open_log().0, Vec::new());
+    log.raise_format_version().unwrap();
+    let limit = (128 << 10) - 17;
+    let contents = [
+        vec![],
+        vec![0; limit],
+        Vec::from_iter((0..3_000).map(|_| rand::random())),
+    ];
+    for (tick, bytes) in (0..).zip(contents.into_iter().chain([vec![0; limit + 1]])) {
+        let retained_bytes = log.get_retained_bytes();
+        log.append(tick, &bytes);
+        log.sync().unwrap();
+        let is_shorter = log.get_retained_bytes() - retained_bytes < bytes.len() as u64;
+        assert_eq!(is_shorter, bytes.len() == limit, "tick={tick}");
+        expected.push(LogRecord { tick, bytes });
+    }
+    drop(log);
+    assert!(open_log().1 == expected);
+    let salvage = vumara_storage::Salvage::open(path.path()).unwrap();
+    assert!(salvage.read_records().0.contains(&expected[1]));
+}
+
+#[test]
 fn an_older_directory_keeps_its_version_until_that_is_raised() {
     let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("../cli/tests/fixtures/format-3/data");
     let copy = tempfile::tempdir().unwrap();

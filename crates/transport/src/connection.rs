@@ -21,6 +21,9 @@ use crate::{Datagram, Network};
 
 /// An unanswered first datagram is repeated this often, without QUIC's exponential backoff.
 const DIAL_INTERVAL: Duration = Duration::from_millis(25);
+/// The timers of an established connection expire this much later. The next frames then carry QUIC's
+/// acknowledgement, which in an idle cluster would need a packet of its own.
+const TIMER_SLACK: Duration = Duration::from_millis(25);
 const IDLE_TIMEOUT_MS: u32 = 30_000;
 /// What fits in the smallest MTU of IPv6. Only loopback looks for more, because quinn takes random
 /// loss for a smaller MTU, and shards of the earlier length can then not be sent.
@@ -266,7 +269,9 @@ impl<S> Connection<S> {
             }
             return datagrams.map(Vec::len).sum();
         }
-        self.quic.handle_timeout(now);
+        if self.find_timeout().is_some_and(|time| time <= now) {
+            self.quic.handle_timeout(now);
+        }
         let max_count = (MAX_TRANSMIT_BYTES / usize::from(self.quic.current_mtu())).max(1);
         let mut byte_count = 0;
         buffer.clear();
@@ -276,7 +281,11 @@ impl<S> Connection<S> {
             byte_count += transmit.size;
             buffer.clear();
         }
-        self.deadline = self.quic.poll_timeout().unwrap_or(now + DIAL_INTERVAL);
+        self.deadline = self.find_timeout().unwrap_or(now + DIAL_INTERVAL);
         byte_count
+    }
+
+    fn find_timeout(&mut self) -> Option<Instant> {
+        Some(self.quic.poll_timeout()? + TIMER_SLACK * u32::from(self.is_established()))
     }
 }

@@ -147,7 +147,7 @@ impl Ledger {
         });
         let (matches, displaced): (Vec<_>, Vec<_>) = results.into_iter().unzip();
         displaced_inputs.extend(displaced.into_iter().flatten());
-        let (inputs, has_command) = encode_matches(matches);
+        let (inputs, has_command) = encode_matches(matches, version);
         let mut applied = AppliedTick {
             displaced_inputs,
             counted_owners: sets.iter().map(|set| set.owner).collect(),
@@ -204,10 +204,10 @@ impl Ledger {
 
 /// Encodes `runs`, which ascend by slot and share no slot, as one ascending list. Also returns
 /// whether it has a command.
-fn encode_matches(runs: Vec<Vec<InputRef<'_>>>) -> (EncodedInputs, bool) {
+fn encode_matches(runs: Vec<Vec<InputRef<'_>>>, version: BatchVersion) -> (EncodedInputs, bool) {
+    let mut inputs = Vec::with_capacity(runs.iter().map(Vec::len).sum());
     let mut has_command = false;
     let mut runs: Vec<_> = runs.iter().map(Vec::as_slice).collect();
-    let mut encoder = InputEncoder::default();
     while let Some(run) =
         (runs.iter_mut().filter(|run| !run.is_empty())).min_by_key(|run| run[0].header.slot())
     {
@@ -216,10 +216,15 @@ fn encode_matches(runs: Vec<Vec<InputRef<'_>>>) -> (EncodedInputs, bool) {
             && get_range_index(input.header.device) == range_index
         {
             has_command |= input.header.kind == InputKind::Command;
-            encoder.push(*input);
+            inputs.push(*input);
             *run = rest;
         }
     }
+    if version >= BatchVersion::V4 {
+        return (EncodedInputs::pack(&inputs), has_command);
+    }
+    let mut encoder = InputEncoder::default();
+    inputs.into_iter().for_each(|input| encoder.push(input));
     (encoder.finish(), has_command)
 }
 

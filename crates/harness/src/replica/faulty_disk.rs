@@ -159,6 +159,10 @@ impl File for FaultyDisk<TrackedFile> {
         self.inner.file.write_at(offset, bytes)
     }
 
+    fn bypass_page_cache(&self) {
+        self.inner.file.bypass_page_cache();
+    }
+
     fn write_back(&self) -> io::Result<()> {
         self.run_sync(1, || self.inner.file.write_back())
     }

@@ -161,6 +161,18 @@ proptest! {
     }
 
     #[test]
+    fn packed_batch_inputs_round_trip_and_need_their_exact_count(mut inputs in generate_sorted_inputs()) {
+        inputs.sort_by_key(|input| input.header.slot());
+        inputs.dedup_by_key(|input| input.header.slot());
+        let packed = EncodedInputs::pack(&Vec::from_iter(inputs.iter().map(Into::into)));
+        prop_assert_eq!(packed.decode(), Ok(inputs));
+        for input_count in [packed.input_count.wrapping_sub(1), packed.input_count + 1, u32::MAX] {
+            let miscounted = EncodedInputs { input_count, ..packed.clone() };
+            prop_assert!(miscounted.decode().is_err() && miscounted.visit_inputs(|_| ()).is_err());
+        }
+    }
+
+    #[test]
     fn damaged_input_list_is_refused_or_is_sorted_and_within_limits(
         inputs in generate_sorted_inputs(),
         damage in generate_damage(),

@@ -93,7 +93,7 @@ impl PeerLinks {
         })
     }
 
-    /// Returns a handle whose updates take effect within 25 ms.
+    /// Returns a handle whose updates take effect within 40 ms.
     pub fn get_update_sender(&self) -> Sender<LinkUpdate> {
         self.updates.0.clone()
     }

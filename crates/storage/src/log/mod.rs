@@ -120,7 +120,9 @@ impl WriteAheadLog {
             buffer: WriteBuffer::default(),
             index: recovered.index,
             end_position: recovered.end_position,
-            files: recovered.files.into_iter().skip(full_count).collect(),
+            files: (recovered.files.into_iter().skip(full_count))
+                .map(NamedFile::into_uncached)
+                .collect(),
             demand: Demand {
                 first_position: manifest.first_position,
                 end_segment: current_segment + 1,
@@ -136,11 +138,12 @@ impl WriteAheadLog {
     }
 
     /// Makes programs of earlier format versions refuse the directory. Call it before appending a
-    /// record that they cannot decode. Only the first call accesses the disk.
+    /// record that they cannot decode. Only the first call accesses the disk. Later writes are compressed.
     pub fn raise_format_version(&mut self) -> Result<(), StorageError> {
         if let Some(volume) = &self.unraised_volume {
             crate::directory::raise_metadata_version(volume)?;
             self.unraised_volume = None;
+            self.buffer.may_compress = true;
         }
         Ok(())
     }
@@ -196,7 +199,7 @@ impl WriteAheadLog {
             self.maintenance.submit_demand(self.demand);
         }
         for file in self.maintenance.ready_files.try_iter() {
-            self.files.push_back(file?);
+            self.files.push_back(file?.into_uncached());
         }
         // Without a spare segment, a delay in preparing one could block this or the next write.
         let has_spare = self.files.len() > segment_count;
@@ -211,7 +214,7 @@ impl WriteAheadLog {
                     .map_err(|_| StorageError::LogFailed {
                         cause: "the maintenance thread has stopped".into(),
                     })?;
-            self.files.push_back(ready_file?);
+            self.files.push_back(ready_file?.into_uncached());
         }
 
         let start = Instant::now();

@@ -132,6 +132,12 @@ pub(super) fn recover_log(volume: &Volume, manifest: &Manifest) -> Result<Recove
         file.read_at(offset, &mut sector)?;
         file.write_at(offset, &sector)?;
     }
-    log.files.iter().try_for_each(NamedFile::sync)?;
+    // Earlier writes were synced before the next one began, and a slow disk makes each sync count.
+    let positions = (log.last_write.clone()).chain(log.torn_positions.iter().copied());
+    let mut files: Vec<_> = positions
+        .map(|position| locate_sector(position).0)
+        .collect();
+    files.dedup_by(|file, other| std::ptr::eq(*file, *other));
+    files.into_iter().try_for_each(NamedFile::sync)?;
     Ok(log)
 }

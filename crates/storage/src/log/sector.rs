@@ -24,6 +24,12 @@ const TAG_OFFSET: usize = CHECKSUM_OFFSET + 8;
 
 /// Precedes each record. The padding after a write's last record is zero.
 const RECORD_MARKER: u8 = 1;
+/// Starts a write whose records are one LZ4 block. A tick's echoes and sets repeat each other.
+const COMPRESSION_MARKER: u8 = 2;
+/// Longer records stay as they are, because LZ4 finds repetitions only within 64 KiB.
+const MAX_COMPRESSED_BYTES: usize = 128 << 10;
+/// No LZ4 block expands by a greater factor.
+const MAX_LZ4_RATIO: usize = 255;
 
 /// Fills a new segment. Failed disks return 0x00 or 0xff, which must not pass for unwritten.
 pub const FILL_BYTE: u8 = 0xa5;
@@ -132,7 +138,18 @@ fn is_recycled(sector: &[u8; SECTOR_BYTES]) -> bool {
 }
 
 /// Appends the records in the concatenated payloads of one write to `records`.
-pub(crate) fn decode_records(mut payload: &[u8], records: &mut Vec<LogRecord>) -> Option<()> {
+pub(crate) fn decode_records(payload: &[u8], records: &mut Vec<LogRecord>) -> Option<()> {
+    let Some((&COMPRESSION_MARKER, rest)) = payload.split_first() else {
+        return decode_plain_records(payload, records);
+    };
+    let (length, rest) = rest.split_first_chunk()?;
+    let block = rest.get(..u32::from_le_bytes(*length) as usize)?;
+    let mut plain = vec![0; MAX_COMPRESSED_BYTES.min(block.len().saturating_mul(MAX_LZ4_RATIO))];
+    let plain_length = lz4_flex::block::decompress_into(block, &mut plain).ok()?;
+    decode_plain_records(&plain[..plain_length], records)
+}
+
+fn decode_plain_records(mut payload: &[u8], records: &mut Vec<LogRecord>) -> Option<()> {
     while let Some((&RECORD_MARKER, rest)) = payload.split_first() {
         let (tick, rest) = rest.split_first_chunk()?;
         let (length, rest) = rest.split_first_chunk()?;
@@ -146,12 +163,28 @@ pub(crate) fn decode_records(mut payload: &[u8], records: &mut Vec<LogRecord>) -
     Some(())
 }
 
-/// The next write, laid out as sectors while records are appended, so that each byte is copied once.
+/// The records of the next write.
 #[derive(Default)]
 pub(super) struct WriteBuffer {
-    bytes: Vec<u8>,
+    records: Vec<u8>,
+    compressed: Vec<u8>,
+    /// Holds the sectors, from its first aligned address on.
+    sectors: Vec<u8>,
+    /// Programs before format version 4 cannot read a compressed write.
+    pub may_compress: bool,
     /// The greatest tick among the buffered records.
     pub maximum_tick: u64,
+}
+
+/// Returns the payload that holds `records` as one LZ4 block in `buffer`, if that is shorter.
+fn compress_records<'a>(records: &[u8], buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+    const HEADER_BYTES: usize = 1 + size_of::<u32>();
+    let max_length = HEADER_BYTES + lz4_flex::block::get_maximum_output_size(records.len());
+    buffer.resize(buffer.len().max(max_length), 0);
+    let length = lz4_flex::block::compress_into(records, &mut buffer[HEADER_BYTES..]).ok()?;
+    buffer[0] = COMPRESSION_MARKER;
+    buffer[1..HEADER_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
+    Some(&buffer[..HEADER_BYTES + length]).filter(|payload| payload.len() < records.len())
 }
 
 impl WriteBuffer {
@@ -159,53 +192,50 @@ impl WriteBuffer {
     const RETAINED_BYTES: usize = 4 << 20;
 
     pub fn is_empty(&self) -> bool {
-        self.bytes.is_empty()
+        self.records.is_empty()
     }
 
     pub fn append_record(&mut self, tick: u64, record: &[u8]) {
         self.maximum_tick = self.maximum_tick.max(tick);
-        self.append_payload(&[RECORD_MARKER]);
-        self.append_payload(&tick.to_le_bytes());
-        self.append_payload(&(record.len() as u64).to_le_bytes());
-        self.append_payload(record);
+        self.records.push(RECORD_MARKER);
+        self.records.extend(tick.to_le_bytes());
+        self.records.extend((record.len() as u64).to_le_bytes());
+        self.records.extend_from_slice(record);
     }
 
-    fn append_payload(&mut self, mut payload: &[u8]) {
-        while !payload.is_empty() {
-            let free_bytes = PAYLOAD_BYTES - self.bytes.len() % SECTOR_BYTES;
-            let (piece, rest) = payload.split_at(free_bytes.min(payload.len()));
-            self.bytes.extend_from_slice(piece);
-            if piece.len() == free_bytes {
-                self.pad_to_sector();
-            }
-            payload = rest;
-        }
-    }
-
-    fn pad_to_sector(&mut self) {
-        self.bytes
-            .resize(self.bytes.len().next_multiple_of(SECTOR_BYTES), 0);
-    }
-
-    /// Fills in the trailers for a write that starts at sector `first_position`.
+    /// Returns the sectors of a write that starts at sector `first_position`, at an aligned address.
     pub fn seal_sectors(&mut self, seed: u64, first_position: u64) -> &[u8] {
-        self.pad_to_sector();
-        let (sectors, _) = self.bytes.as_chunks_mut::<SECTOR_BYTES>();
-        let sector_count = u32::try_from(sectors.len()).expect("a write is smaller than 2 TiB");
-        for (index, sector) in (0u32..).zip(sectors) {
+        let is_compressible = self.may_compress && self.records.len() <= MAX_COMPRESSED_BYTES;
+        let payload = is_compressible
+            .then(|| compress_records(&self.records, &mut self.compressed))
+            .flatten()
+            .unwrap_or(&self.records);
+        let pieces = payload.chunks(PAYLOAD_BYTES);
+        let sector_count = u32::try_from(pieces.len()).expect("a write is smaller than 2 TiB");
+        let byte_count = pieces.len() * SECTOR_BYTES;
+        (self.sectors).resize(self.sectors.len().max(byte_count + SECTOR_BYTES), 0);
+        let start = self.sectors.as_ptr().addr().wrapping_neg() % SECTOR_BYTES;
+        let bytes = &mut self.sectors[start..][..byte_count];
+        let sectors = bytes.as_chunks_mut::<SECTOR_BYTES>().0.iter_mut();
+        for (index, (sector, piece)) in (0u32..).zip(sectors.zip(pieces)) {
             let tag = compute_tag(seed, first_position + u64::from(index));
+            sector[..piece.len()].copy_from_slice(piece);
+            sector[piece.len()..PAYLOAD_BYTES].fill(0);
             sector[PAYLOAD_BYTES..][..4].copy_from_slice(&index.to_le_bytes());
             sector[PAYLOAD_BYTES + 4..][..4].copy_from_slice(&sector_count.to_le_bytes());
             let checksum = xxh3_64_with_seed(&sector[..CHECKSUM_OFFSET], tag);
             sector[CHECKSUM_OFFSET..TAG_OFFSET].copy_from_slice(&checksum.to_le_bytes());
             sector[TAG_OFFSET..].copy_from_slice(&tag.to_le_bytes());
         }
-        &self.bytes
+        bytes
     }
 
     pub fn clear(&mut self) {
-        self.bytes.clear();
-        self.bytes.shrink_to(Self::RETAINED_BYTES);
+        self.records.clear();
+        self.sectors.truncate(Self::RETAINED_BYTES);
+        for bytes in [&mut self.records, &mut self.sectors] {
+            bytes.shrink_to(Self::RETAINED_BYTES);
+        }
         self.maximum_tick = 0;
     }
 }

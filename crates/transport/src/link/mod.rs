@@ -24,6 +24,8 @@ use receiver::QUEUED_MESSAGE_FACTOR;
 
 /// Feedback is sent at least this often, and after half of it if it can share a packet.
 const FEEDBACK_INTERVAL: Duration = Duration::from_millis(20);
+/// While it would report fewer bytes it waits twice as long, so an idle cluster's next tick carries it.
+const IDLE_BYTES: u64 = 2 << 10;
 /// Feedback is sent at once after this many bytes, to move the peer's windows.
 const FEEDBACK_BYTES: u64 = 16 << 10;
 /// The link is down when no feedback has reported a new frame for this long plus a round trip.
@@ -169,7 +171,7 @@ impl Link {
         // A message and its copy must not share a packet.
         let (repeat_count, repeat_deadline) = sender.get_repeats();
         let first_offset = path.next_offset;
-        let mut deadline = now + FEEDBACK_INTERVAL;
+        let mut deadline = now + 2 * FEEDBACK_INTERVAL;
         for (priority, max_wait) in MAX_WAITS {
             sender.expire_queue(
                 now,
@@ -215,7 +217,11 @@ impl Link {
     fn get_feedback_time(&self, shares_packet: bool) -> Option<Instant> {
         let (sent_at, reported_bytes) = self.last_feedback?;
         let new_bytes = self.arrivals.received_bytes - reported_bytes;
-        let mut interval = FEEDBACK_INTERVAL / if shares_packet { 2 } else { 1 };
+        let mut interval = match shares_packet {
+            true => FEEDBACK_INTERVAL / 2,
+            false if new_bytes < IDLE_BYTES && self.is_up => 2 * FEEDBACK_INTERVAL,
+            false => FEEDBACK_INTERVAL,
+        };
         if new_bytes > 0 && self.receiver.has_gaps() {
             interval = interval.min(self.get_reordering_delay());
         }
