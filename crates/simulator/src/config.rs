@@ -1,6 +1,5 @@
 //! What is fixed for one simulation.
 
-use crate::load::RESEND_TIMEOUT_US;
 use crate::{MILLISECOND, Micros, Random, Topology};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -45,8 +44,8 @@ pub struct Config {
     pub snapshot_us: Micros,
     /// Blocks that no train reaches. Their sensors send [`crate::Fault::Load`].
     pub spare_block_count: u32,
-    /// When they resend. A gateway waits 250 ms, and up to 500 ms while answers are slow.
-    pub load_resend_timeout_us: Micros,
+    /// Makes them resend after this long and ignore receipts, like the gateways of earlier releases.
+    pub load_resend_timeout_us: Option<Micros>,
 }
 
 impl Default for Config {
@@ -72,7 +71,7 @@ impl Default for Config {
             execution_us: 200,
             snapshot_us: 5 * MILLISECOND,
             spare_block_count: 0,
-            load_resend_timeout_us: RESEND_TIMEOUT_US,
+            load_resend_timeout_us: None,
         }
     }
 }
@@ -114,7 +113,7 @@ impl Config {
             } else {
                 0
             },
-            load_resend_timeout_us: RESEND_TIMEOUT_US,
+            load_resend_timeout_us: None,
             faulty: (ReplicaId::all().sample(random, faulty_count).into_iter()).collect(),
         }
     }

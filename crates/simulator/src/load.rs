@@ -2,6 +2,7 @@
 //!
 //! They enter the pools without clients or sessions, so that a national load fits into one
 //! thread. A report counts as answered one device hop after 3 correct replicas have executed it.
+//! The sensors resend and skip by the replicas' receipts, unless they have a resend timeout.
 
 use crate::mailbox::Mailbox;
 use crate::railway::LINE_BLOCK_COUNT;
@@ -10,13 +11,18 @@ use crate::{Effect, Fault, MILLISECOND, Micros, NEVER, SECOND};
 use rand::RngExt;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use vumara_consensus::FlowStatus;
 use vumara_protocol::{
-    DeviceId, InputHeader, InputKind, InputList, InputRef, MATCH_QUORUM, ReplicaId, ReplicaMask,
+    DeviceId, InputHeader, InputKind, InputList, InputRef, MATCH_QUORUM, MAX_FAULTY_COUNT,
+    REPLICA_COUNT, ReplicaId, ReplicaMask,
 };
 
-/// Like the client's, resends add at most a fifth to a high load. This many per interval always pass.
+/// Resends by a timeout add at most a fifth to a high load. This many per interval always pass.
 const MIN_RESEND_COUNT: usize = 64;
-pub(crate) const RESEND_TIMEOUT_US: Micros = 250 * MILLISECOND;
+/// The margin of a receipt's horizon, and half of the interval between two receipts.
+const RECEIPT_MARGIN_US: Micros = 250 * MILLISECOND;
+/// A skipped report counts as transmitted this much later.
+const REPORT_INTERVAL_US: Micros = 2 * SECOND;
 const SENDING_INTERVAL_US: Micros = MILLISECOND;
 /// A prime, so that consecutive reports come from distant sensors, and all sensors in turn.
 const SENSOR_STRIDE: usize = 1_299_709;
@@ -27,6 +33,16 @@ struct Sensor {
     sent_at: Micros,
     /// When its oldest report that no batch has superseded was sent.
     waiting_since: Micros,
+    /// The shares that it has collected toward its next transmission.
+    credit: u8,
+}
+
+impl Sensor {
+    fn try_spend_credit(&mut self, report_share: u8) -> bool {
+        let sum = u16::from(self.credit) + u16::from(report_share);
+        self.credit = (sum % u16::from(u8::MAX)) as u8;
+        sum >= u8::MAX.into()
+    }
 }
 
 pub(crate) struct Load {
@@ -34,7 +50,9 @@ pub(crate) struct Load {
     pub(crate) due_at: Micros,
     sensors: Vec<Sensor>,
     sensor_index: usize,
-    /// What was sent, by the time at which the part that is not final is sent again.
+    /// By replica, what its receipts state.
+    pub(crate) flow_statuses: [FlowStatus; REPLICA_COUNT],
+    /// What was sent or skipped, by the time of its transmission.
     resends: Mailbox<Rc<InputList>>,
     /// By height, when the batch's oldest report was sent, and the replicas that have executed it.
     unanswered: BTreeMap<u64, (Micros, ReplicaMask)>,
@@ -42,15 +60,17 @@ pub(crate) struct Load {
 
 impl Load {
     pub(crate) fn new(sensor_count: u32) -> Self {
-        let sensor = Sensor {
+        let create_sensor = |index: u32| Sensor {
             sequence: 0,
             sent_at: 0,
             waiting_since: NEVER,
+            credit: (index % u32::from(u8::MAX)) as u8,
         };
         Self {
             mailboxes: Default::default(),
             due_at: NEVER,
-            sensors: vec![sensor; sensor_count as usize],
+            sensors: (0..sensor_count).map(create_sensor).collect(),
+            flow_statuses: Default::default(),
             sensor_index: 0,
             resends: Mailbox::default(),
             unanswered: BTreeMap::new(),
@@ -86,8 +106,28 @@ impl Load {
 }
 
 impl World {
+    /// Returns the age from which a report is resent, and the share of the reports that is sent.
+    fn read_receipts(&self) -> (Micros, u8) {
+        if let Some(timeout_us) = self.config.load_resend_timeout_us {
+            return (timeout_us, u8::MAX);
+        }
+        let responsive = ReplicaId::all()
+            .filter(|id| self.is_running[id.index()] && !self.faults.is_paused(*id));
+        let (mut delays_us, mut shares): (Vec<_>, Vec<_>) = responsive
+            .map(|id| self.load.flow_statuses[id.index()])
+            .map(|status| (status.delay, status.report_share))
+            .unzip();
+        delays_us.sort_unstable();
+        shares.sort_unstable();
+        (
+            (delays_us.get(MAX_FAULTY_COUNT)).map_or(NEVER, |us| us + RECEIPT_MARGIN_US),
+            shares.get(MAX_FAULTY_COUNT).copied().unwrap_or(u8::MAX),
+        )
+    }
+
     /// Sends the reports of one interval, with another delay to each replica.
     pub(crate) fn run_load(&mut self) {
+        let (resend_age_us, report_share) = self.read_receipts();
         let load = &mut self.load;
         let rate = self.faults.find_newest(|fault| match fault {
             Fault::Load { reports_per_s } if !load.sensors.is_empty() => Some(*reports_per_s),
@@ -95,18 +135,23 @@ impl World {
         });
         load.due_at = rate.map_or(NEVER, |_| self.now + SENDING_INTERVAL_US);
         let report_count = rate.unwrap_or(0) * SENDING_INTERVAL_US / SECOND;
-        let mut inputs = InputList::default();
-        while let Some(sent) = load.resends.pop_arrived(self.now) {
-            let is_open = |input: &InputRef<'_>| {
-                let sensor = load.sensors[(input.header.device.0 - LINE_BLOCK_COUNT) as usize];
-                sensor.waiting_since != NEVER && sensor.sequence == input.header.sequence
-            };
-            let budget =
-                (MIN_RESEND_COUNT.max(report_count as usize / 5)).saturating_sub(inputs.len());
-            sent.iter()
-                .filter(is_open)
-                .take(budget)
-                .for_each(|input| inputs.push(input));
+        let max_resend_count = match self.config.load_resend_timeout_us {
+            Some(_) => MIN_RESEND_COUNT.max(report_count as usize / 5),
+            None => usize::MAX,
+        };
+        let [mut inputs, mut skipped] = [(); 2].map(|()| InputList::default());
+        while let Some(sent) = (load.resends).pop_arrived(self.now.saturating_sub(resend_age_us)) {
+            for input in sent.iter() {
+                let sensor = &mut load.sensors[(input.header.device.0 - LINE_BLOCK_COUNT) as usize];
+                let is_open =
+                    sensor.waiting_since != NEVER && sensor.sequence == input.header.sequence;
+                if is_open && inputs.len() < max_resend_count {
+                    match sensor.try_spend_credit(report_share) {
+                        true => inputs.push(input),
+                        false => skipped.push(input),
+                    }
+                }
+            }
         }
         for _ in 0..report_count {
             load.sensor_index = (load.sensor_index + SENSOR_STRIDE) % load.sensors.len();
@@ -121,15 +166,21 @@ impl World {
                 sequence: sensor.sequence,
                 ..InputHeader::default()
             };
-            inputs.push(InputRef {
+            let input = InputRef {
                 header,
                 payload: &[],
-            });
+            };
+            match sensor.try_spend_credit(report_share) {
+                true => inputs.push(input),
+                false => skipped.push(input),
+            }
         }
         self.report.count_effects(Effect::Load, report_count);
         let (inputs, delay_us) = (Rc::new(inputs), self.config.device_delay_us);
-        let resend_at = self.now + self.config.load_resend_timeout_us;
-        load.resends.push_item(resend_at, inputs.clone());
+        load.resends.push_item(self.now, inputs.clone());
+        if !skipped.is_empty() {
+            (load.resends).push_item(self.now + REPORT_INTERVAL_US, Rc::new(skipped));
+        }
         for host in self
             .hosts
             .iter()

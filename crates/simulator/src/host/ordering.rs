@@ -163,6 +163,9 @@ impl Process {
             }
         }
         cost_ns += world.deployment.take_signature_cost();
+        if world.load.due_at != NEVER {
+            world.load.flow_statuses[host.replica.index()] = thread.node.get_flow_status(now);
+        }
         // A faulty replica may have any number of processors.
         let cost_us = if self.byzantine.is_some() {
             0

@@ -66,6 +66,7 @@ fn history_checker_reports_a_fork_by_three_replicas() {
 fn history_checker_reports_wrong_replies_of_three_replicas() {
     let report = run_wrong_replies(&[E, X, Y]);
     assert!(report.has_violation(Check::History), "{report:?}");
+    assert!(report.has_violation(Check::SharedPermission), "{report:?}");
     assert_eq!(run_wrong_replies(&[X, Y]).violations, []);
 }
 

@@ -91,9 +91,11 @@ fn requests_keep_the_deadline_while_the_processors_are_overloaded() {
     .finish_within(1_000);
 }
 
+/// The sensors ignore receipts, so the replicas alone must shed the excess.
 fn create_slow_link_config(reports_per_s: u64) -> Config {
     let mut config = create_national_config(reports_per_s);
     config.topology.bytes_per_s = Some(1_500_000);
+    config.load_resend_timeout_us = Some(250 * MILLISECOND);
     config
 }
 
@@ -140,14 +142,15 @@ fn lifts_without_a_serial_keep_the_deadline_in_an_overload_of_the_links() {
 }
 
 /// Runs single-core replicas just under their capacity, except for 4 s at `peak_factor` times that.
-fn check_recovery_near_capacity(peak_factor: u64) {
+fn check_recovery_near_capacity(seed: u64, peak_factor: u64) {
     const REPORTS_PER_S: u64 = 94_000;
     let mut cluster = Cluster::start(Config {
+        seed,
         processor_percent: 800,
         has_single_core: true,
         is_overloaded: true,
         spare_block_count: 2 * REPORTS_PER_S as u32,
-        load_resend_timeout_us: 500 * MILLISECOND,
+
         ..create_site_config(20, &[])
     });
     let mut measure_wait = |factor: u64, duration_ms| {
@@ -175,12 +178,14 @@ fn check_recovery_near_capacity(peak_factor: u64) {
 #[test]
 #[should_panic(expected = "the overload persists")]
 fn load_near_the_capacity_keeps_the_deadline_after_an_overload() {
-    check_recovery_near_capacity(2);
+    for seed in 1..6 {
+        check_recovery_near_capacity(seed, 2);
+    }
 }
 
 #[test]
 fn load_near_the_capacity_keeps_the_deadline_without_an_overload() {
-    check_recovery_near_capacity(1);
+    check_recovery_near_capacity(0, 1);
 }
 
 /// Until C has executed the proposal, it does not know the keys of ticks that are 2,048 later.
