@@ -103,7 +103,7 @@ pub enum ClientError {
 }
 
 /// Fails if a session in `status` can send nothing further.
-fn check_session(device: DeviceId, status: SessionStatus) -> Result<(), ClientError> {
+pub(crate) fn check_session(device: DeviceId, status: SessionStatus) -> Result<(), ClientError> {
     match status {
         SessionStatus::KeysRevoked => Err(ClientError::KeysRevoked(device)),
         SessionStatus::LayoutMismatch => Err(ClientError::LayoutMismatch(device)),
@@ -154,26 +154,55 @@ struct Driver {
     device: Option<(DeviceId, DeviceHandle)>,
 }
 
-fn compute_deadline(timeout: Duration) -> Micros {
+pub(crate) fn compute_deadline(timeout: Duration) -> Micros {
     read_monotonic_us().saturating_add(timeout.as_micros().try_into().unwrap_or(Micros::MAX))
+}
+
+/// Creates a client that has adopted its stored links.
+pub(crate) fn create_client(
+    config: &ServiceConfig,
+    layout_digest: &[u8; 32],
+) -> Result<(Client, LinkStore), ClientError> {
+    let mut client = Client::new(
+        config.cluster.clone(),
+        &config.parameters,
+        layout_digest,
+        rand::random(),
+    );
+    let link_store = if config.requires_link_directory {
+        LinkStore::open(&config.link_directory, &mut client)?
+    } else {
+        let mut store = LinkStore::new(&config.link_directory, &client);
+        // Replicas send the remaining links again, which replaces a damaged file.
+        _ = store.load_links(&mut client);
+        store
+    };
+    Ok((client, link_store))
+}
+
+/// No call times out while the other replicas suffice, but the fault margin is lower.
+pub(crate) fn warn_of_missing_keys(client: &Client, has_warned: &mut [bool; REPLICA_COUNT]) {
+    for (index, status) in client.get_replica_statuses().iter().enumerate() {
+        if let Some(device) = status.device_without_key
+            && !std::mem::replace(&mut has_warned[index], true)
+        {
+            _ = writeln!(
+                io::stderr(),
+                "warning: {}",
+                describe_missing_key(index, device)
+            );
+        }
+    }
+}
+
+pub(crate) fn create_timeout_error(client: &Client, timeout: Duration) -> ClientError {
+    let replicas = Box::new(client.get_replica_statuses().clone());
+    ClientError::Timeout { timeout, replicas }
 }
 
 impl Driver {
     fn new(config: &ServiceConfig, layout_digest: &[u8; 32]) -> Result<Self, ClientError> {
-        let mut client = Client::new(
-            config.cluster.clone(),
-            &config.parameters,
-            layout_digest,
-            rand::random(),
-        );
-        let link_store = if config.requires_link_directory {
-            LinkStore::open(&config.link_directory, &mut client)?
-        } else {
-            let mut store = LinkStore::new(&config.link_directory, &client);
-            // Replicas send the remaining links again, which replaces a damaged file.
-            _ = store.load_links(&mut client);
-            store
-        };
+        let (mut client, link_store) = create_client(config, layout_digest)?;
         let group = client.add_group(ReplicaMask::ALL);
         Ok(Self {
             client,
@@ -187,24 +216,8 @@ impl Driver {
 
     fn run_once(&mut self, deadline: Micros) -> io::Result<()> {
         self.transport.run_once(&mut self.client, deadline)?;
-        // No call times out while the other replicas suffice, but the fault margin is lower.
-        for (index, status) in self.client.get_replica_statuses().iter().enumerate() {
-            if let Some(device) = status.device_without_key
-                && !std::mem::replace(&mut self.has_warned_of_key[index], true)
-            {
-                _ = writeln!(
-                    io::stderr(),
-                    "warning: {}",
-                    describe_missing_key(index, device)
-                );
-            }
-        }
+        warn_of_missing_keys(&self.client, &mut self.has_warned_of_key);
         self.link_store.save_links(&self.client)
-    }
-
-    fn create_timeout_error(&self, timeout: Duration) -> ClientError {
-        let replicas = Box::new(self.client.get_replica_statuses().clone());
-        ClientError::Timeout { timeout, replicas }
     }
 
     /// Follows the chain until the roster has `device`, which a change may have added after the
@@ -215,7 +228,7 @@ impl Driver {
             if read_monotonic_us() >= deadline {
                 let statuses = self.client.get_replica_statuses().iter();
                 if statuses.filter(|it| it.connected_count > 0).count() < MATCH_QUORUM {
-                    return Err(self.create_timeout_error(timeout));
+                    return Err(create_timeout_error(&self.client, timeout));
                 }
                 break;
             }
@@ -253,7 +266,7 @@ impl Driver {
                 }
             }
             if read_monotonic_us() >= deadline {
-                return Err(self.create_timeout_error(timeout));
+                return Err(create_timeout_error(&self.client, timeout));
             }
         }
     }
@@ -658,7 +671,7 @@ impl SensorClient {
                     let interval_us = self.get_report_interval_us();
                     (self.renewal_delay).record_timeout(started_us, now, interval_us);
                 }
-                return Err(self.driver.create_timeout_error(timeout));
+                return Err(create_timeout_error(&self.driver.client, timeout));
             }
             has_sent |= self.send_renewals(&mut renewed);
             let renewal_us = Some(self.renewal_delay.end_us).filter(|&time_us| now < time_us);

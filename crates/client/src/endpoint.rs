@@ -89,6 +89,11 @@ pub trait Endpoint {
     /// Returns the address to which a configuration change has moved `replica`, if one has.
     fn get_moved_address(&self, replica: ReplicaId) -> Option<std::net::SocketAddr>;
 
+    /// Returns the address of `connection`, unless it is the one that the transport has for its replica.
+    fn get_address(&self, connection: ConnectionId) -> Option<std::net::SocketAddr> {
+        self.get_moved_address(connection.replica)
+    }
+
     /// Returns the bytes that wait to be written to `connection`.
     fn get_output(&self, connection: ConnectionId) -> &[u8];
 

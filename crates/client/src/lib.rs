@@ -2,6 +2,7 @@
 //!
 //! [`Client`] holds all logic and does no I/O. [`Transport`] connects it to sockets.
 //! [`TrainClient`], [`SensorClient`] and [`DispatcherClient`] combine the two into blocking calls.
+//! [`NetworkClient`] and [`NetworkTrainClient`] serve trains that cross borders.
 
 mod blocking;
 mod client;
@@ -14,6 +15,7 @@ mod heights;
 mod link_store;
 mod links;
 mod monitor;
+mod network;
 mod permission;
 mod rate_limit;
 mod renewal_delay;
@@ -36,5 +38,10 @@ pub use endpoint::{Action, ConnectionError, ConnectionId, Endpoint, GroupId, Mic
 pub use event::{DeviceHandle, DispatcherHandle, Event, SensorHandle, Ticket, TrainHandle};
 pub use link_store::LinkStore;
 pub use monitor::ReplicaStatus;
+pub use network::{
+    NetworkClient, NetworkClientError, NetworkEvent, NetworkGroupId, NetworkKeys, NetworkReply,
+    NetworkRequest, NetworkServiceConfig, NetworkTrainClient, NetworkTrainHandle,
+};
 pub use session::SessionStatus;
 pub use transport::{Transport, read_monotonic_us};
+pub use vumara_crossing::{PermittedBlock, Planner};

@@ -3,6 +3,7 @@
 use vumara_authority::{
     Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, Outcome, Request, SegmentId, TrainReply,
 };
+use vumara_crossing::AreaPermission;
 
 use crate::Micros;
 
@@ -285,6 +286,34 @@ impl Permission {
         self.validity.lapses_at_us
     }
 
+    /// Returns whether the train may enter `held`. `is_ahead` tells whether a segment is beyond its front.
+    fn is_passable(
+        &self,
+        now: Micros,
+        held: &HeldBlock,
+        is_ahead: impl Fn(SegmentId) -> bool,
+    ) -> bool {
+        let is_still_permitted = |block: &UnconfirmedBlock| {
+            now < block.validity.lapses_at_us && !block.barrier.is_some_and(is_ahead)
+        };
+        !held.is_stopped
+            && self.is_enterable(held)
+            && (self.find_unconfirmed(held.segment)).is_none_or(is_still_permitted)
+    }
+
+    /// Judges one block, for a path that also runs through other areas.
+    pub(crate) fn find_block_permission(
+        &self,
+        now: Micros,
+        segment: SegmentId,
+        is_ahead: impl Fn(SegmentId) -> bool,
+    ) -> Option<AreaPermission> {
+        let held = *find_block(&self.relied_blocks, segment)?;
+        let is_passable = self.is_passable(now, &held, is_ahead);
+        (now < self.validity.lapses_at_us && !self.is_stopped())
+            .then_some(AreaPermission { held, is_passable })
+    }
+
     pub(crate) fn get_permitted_blocks(
         &self,
         now: Micros,
@@ -303,15 +332,8 @@ impl Permission {
         if entered.iter().any(|held| held.is_stopped) {
             return &[];
         }
-        let is_still_permitted = |block: &UnconfirmedBlock| {
-            now < block.validity.lapses_at_us
-                && (block.barrier).is_none_or(|segment| find_block(ahead, segment).is_none())
-        };
-        let is_passable = |held: &&HeldBlock| {
-            !held.is_stopped
-                && self.is_enterable(held)
-                && (self.find_unconfirmed(held.segment)).is_none_or(is_still_permitted)
-        };
+        let is_ahead = |segment| find_block(ahead, segment).is_some();
+        let is_passable = |held: &&HeldBlock| self.is_passable(now, held, is_ahead);
         &blocks[..entered_count + ahead.iter().take_while(is_passable).count()]
     }
 }

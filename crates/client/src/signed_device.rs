@@ -34,6 +34,8 @@ pub(crate) struct SignedDevice {
     pub(crate) session: Session<AnswerTally>,
     /// Stays empty for a dispatcher.
     pub(crate) permission: Permission,
+    /// When the application of a network client made the request from which `last_ticket` follows.
+    pub(crate) network_request_us: Option<Micros>,
     last_ticket: Ticket,
     /// The payload of `last_ticket`, while it waits for the session to open or for a height.
     deferred_payload: Option<Vec<u8>>,
@@ -54,6 +56,7 @@ impl SignedDevice {
         Self {
             session: Session::new(handle, group, keys),
             permission: Permission::default(),
+            network_request_us: None,
             last_ticket: Ticket::default(),
             deferred_payload: None,
             command_date: None,
@@ -110,7 +113,11 @@ impl SignedDevice {
         self.repeatable_payload = match request {
             Request::Register { path } => {
                 let path = path.clone();
-                Some(Request::Move { path, marks: 0 }.encode())
+                Some(match self.network_request_us {
+                    // The path may have a gap.
+                    Some(_) => Request::Enter { path, marks: 0 }.encode(),
+                    None => Request::Move { path, marks: 0 }.encode(),
+                })
             }
             _ => (!request.get_path().is_empty()).then(|| payload.clone()),
         };
@@ -234,7 +241,11 @@ impl SignedDevice {
                 reference_height,
                 ticket: self.last_ticket,
             };
-            (self.permission).record_request(now, 1_000 * outbox.parameters.permission_lifetime_ms);
+            let requested_us = self.network_request_us.unwrap_or(now);
+            (self.permission).record_request(
+                requested_us,
+                1_000 * outbox.parameters.permission_lifetime_ms,
+            );
             self.session.send_intent(now, intent, outbox);
         }
     }

@@ -155,9 +155,7 @@ impl Transport {
             match action {
                 Action::Connect(connection) => {
                     let address = &mut self.addresses[connection.replica.index()];
-                    *address = endpoint
-                        .get_moved_address(connection.replica)
-                        .unwrap_or(*address);
+                    *address = endpoint.get_address(connection).unwrap_or(*address);
                     if let Err(error) = self.open_socket(connection) {
                         report_failure(endpoint, connection, error.kind());
                     }

@@ -63,6 +63,7 @@ macro_rules! with_session {
 }
 
 // Declared after the macro, which it uses.
+mod areas;
 mod chain;
 mod groups;
 mod keys;

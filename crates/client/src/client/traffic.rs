@@ -90,6 +90,7 @@ impl Client {
         if let Some(session) = devices
             .filter(|device| device.get_date_check_time().is_none())
             .map(|device| &mut device.session)
+            .filter(|session| !self.outbox.links.is_suspended(session.group))
             .find(|session| session.status == SessionStatus::Open && session.outstanding.is_empty())
         {
             session.add_probe(now, &mut self.outbox);

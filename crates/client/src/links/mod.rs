@@ -10,6 +10,7 @@ mod receipts;
 mod seals;
 mod sending;
 mod stream;
+mod suspension;
 
 use std::collections::VecDeque;
 
@@ -81,6 +82,7 @@ struct Group {
     staged: StagedInputs,
     answer_interval_ms: u8,
     device_count: usize,
+    is_suspended: bool,
     output_limit_bytes: usize,
     max_frame_bytes: usize,
     /// The third shortest of the links'.

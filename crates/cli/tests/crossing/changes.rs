@@ -1,0 +1,129 @@
+//! Changes of one area's configuration.
+
+use std::fs;
+
+use serde_json::Value;
+use vumara_authority::TrainId;
+use vumara_client::{NetworkRequest, NetworkServiceConfig, NetworkTrainClient};
+use vumara_config::ClusterDirectory;
+use vumara_launcher::PortReservations;
+use vumara_layout::{AreaId, Layout};
+use vumara_server::initialize_cluster;
+
+use crate::network::{RunningNetwork, create_line, create_options, divide_blocks};
+use crate::support::{TIMEOUT, run_vumara, wait_until};
+use crate::train::{Train, run_to_ends};
+
+fn run_command(network: &RunningNetwork, arguments: &str) -> String {
+    let output = run_vumara(network.directory.path(), arguments.split(' '));
+    String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+}
+
+fn apply_change(network: &RunningNetwork, area: u32, options: &str) {
+    let cluster = format!("--cluster area-{area}");
+    let mut output = run_command(
+        network,
+        &format!("change prepare {cluster} {options} --output {area}.change"),
+    );
+    for dispatcher in 0..2 {
+        let keys = format!("--keys area-{area}/devices/dispatcher-{dispatcher}.keys");
+        output += &run_command(
+            network,
+            &format!("change confirm {area}.change {cluster} {keys} --timeout-s 60"),
+        );
+    }
+    assert!(output.contains("Configuration 1 is in force"), "{output}");
+}
+
+#[test]
+fn two_running_clusters_gain_a_border_by_changes() {
+    let (blocks, directory) = (create_line(&[0, 0, 1, 1]), tempfile::tempdir().unwrap());
+    let (joined, mut ports) = (divide_blocks(&blocks).network, PortReservations::default());
+    let (mut listing, mut train_keys, mut cluster_ids) =
+        ("format_version = 1\n".to_owned(), String::new(), Vec::new());
+    for area in joined.areas() {
+        let (name, layout_file) = (&area.name, directory.path().join("isolated.json"));
+        area.layout.save(&layout_file).unwrap();
+        let mut layout: Value = serde_json::from_slice(&fs::read(&layout_file).unwrap()).unwrap();
+        for boundary in layout["boundaries"].as_array_mut().unwrap() {
+            boundary.as_object_mut().unwrap().remove("border");
+        }
+        fs::write(&layout_file, layout.to_string()).unwrap();
+        let options = create_options(Layout::load(&layout_file).unwrap().into(), 1, &mut ports);
+        let cluster = ClusterDirectory(directory.path().join(name));
+        let id = initialize_cluster(&cluster.0, &options).unwrap().cluster_id;
+        listing +=
+            &format!("[[areas]]\nname = '{name}'\ncluster_id = '{id}'\ncluster_file = '{name}'\n");
+        train_keys += &fs::read_to_string(cluster.get_train_key_file()).unwrap();
+        // The copy has the mode of a secret file.
+        fs::copy(
+            cluster.get_train_key_file(),
+            directory.path().join("trains.keys"),
+        )
+        .unwrap();
+        cluster_ids.push(id.0);
+    }
+    fs::write(directory.path().join("network.toml"), listing).unwrap();
+    fs::write(directory.path().join("trains.keys"), train_keys).unwrap();
+    for area in joined.with_cluster_ids(&cluster_ids).unwrap().areas() {
+        (area
+            .layout
+            .save(directory.path().join(format!("{}.json", area.name))))
+        .unwrap();
+    }
+    let mut network = RunningNetwork::open(&blocks, directory, ports);
+    let mut train = Train::register(&network, 0, 1, 0..=2, 0b1011);
+    train.wait_for_permission_end(Some(2));
+
+    let crossing = NetworkRequest::Move {
+        path: network.build_path(0..=4),
+        marks: 0b1011,
+    };
+    for (area, other) in [(0, 1), (1, 0)] {
+        let error = train.client.send_request(&crossing, TIMEOUT).unwrap_err();
+        assert!(error.to_string().contains("does not follow"), "{error}");
+        let neighbour = format!("--neighbour-layout area-{other}=area-{other}.json");
+        apply_change(
+            &network,
+            area,
+            &format!("--layout area-{area}.json {neighbour}"),
+        );
+        train.wait_for_permission_end(Some(2));
+        network.config = NetworkServiceConfig::load(network.directory.path()).unwrap();
+        train.restart(&network);
+    }
+    train.route = network.build_path(0..=4);
+    run_to_ends(&network, std::slice::from_mut(&mut train));
+    train.wait_for_holdings(&network, &[0, 1]);
+}
+
+#[test]
+fn client_with_older_files_follows_each_chain_and_stores_its_links() {
+    let mut network = RunningNetwork::start(&create_line(&[0, 1]), 1);
+    let (mut config, links) = (network.config.clone(), tempfile::tempdir().unwrap());
+    (config.services.iter_mut()).for_each(|it| it.link_directory = links.path().into());
+    let (key_file, mut keys) = (network.directory.path().join("0.keys"), String::new());
+    for area in 0..2 {
+        apply_change(&network, area, "--add-trains 1");
+        run_command(
+            &network,
+            &format!("keys issue --cluster area-{area} --train 1 --output {area}.keys"),
+        );
+        keys += &fs::read_to_string(network.directory.path().join(format!("{area}.keys"))).unwrap();
+    }
+    fs::write(&key_file, keys).unwrap();
+    let keys = config.read_train_keys(&key_file, TrainId(1)).unwrap();
+    let mut client = NetworkTrainClient::connect(&config, keys.clone(), TIMEOUT).unwrap();
+    let path = network.build_path(0..=2);
+    network.set_position(1, &path);
+    wait_until("the added train is registered in both areas", || {
+        (client.send_request(&NetworkRequest::Register { path: path.clone() }, TIMEOUT)).unwrap();
+        client.get_planner().iter_held_segments().count() == 2
+    });
+    drop(client);
+    assert_eq!(fs::read_dir(links.path()).unwrap().count(), 2);
+
+    network.kill_area(1);
+    let client = NetworkTrainClient::connect(&config, keys, TIMEOUT).unwrap();
+    assert_eq!(client.get_link(AreaId(1)).unwrap().amendment.number, 1);
+}

@@ -1,0 +1,62 @@
+//! Stop orders near a border.
+
+use std::time::Duration;
+
+use vumara_authority::{Command, CommandReply, Restriction, RestrictionId, TrainId};
+use vumara_layout::AreaId;
+
+use crate::network::{RunningNetwork, create_line};
+use crate::support::wait_until;
+use crate::train::Train;
+
+const STOP: Command = Command::Impose {
+    id: RestrictionId(1),
+    restriction: Restriction::StopTrain { train: TrainId(0) },
+};
+const LIFT: Command = Command::Lift {
+    id: RestrictionId(1),
+};
+
+fn wait_for_stop(train: &mut Train, area: u32) {
+    wait_until("the train has received the stop", || {
+        train.run_cycle();
+        train.client.get_planner().find_stopping_area() == Some(AreaId(area))
+    });
+    assert_eq!(train.find_permission_end(), None);
+}
+
+#[test]
+fn stop_applies_after_braking_across_the_border_and_after_a_restart() {
+    let network = RunningNetwork::start(&create_line(&[0, 0, 1, 1, 1]), 1);
+    let mut train = Train::register(&network, 0, 1, 0..=4, u64::MAX);
+    train.wait_for_permission_end(Some(4));
+    assert!(matches!(
+        network.send_command(0, 0, &STOP),
+        CommandReply::Imposed(_)
+    ));
+    wait_for_stop(&mut train, 0);
+    train.route = network.build_path(0..=5);
+    train.set_position(&network, 2..3);
+    train.wait_for_holdings(&network, &[1, 2]);
+    train.assert_permission_limit(None, Duration::from_secs(1));
+    train.restart(&network);
+    wait_for_stop(&mut train, 0);
+    train.assert_permission_limit(None, Duration::from_secs(1));
+    assert_eq!(network.send_command(0, 0, &LIFT), CommandReply::Applied);
+    train.wait_for_permission_end(Some(5));
+    train.wait_for_holdings(&network, &[0, 3]);
+}
+
+#[test]
+fn guest_stops_a_train_that_approaches_its_area() {
+    let network = RunningNetwork::start(&create_line(&[0, 0, 1]), 1);
+    let mut train = Train::register(&network, 0, 1, 0..=3, u64::MAX);
+    train.wait_for_permission_end(Some(3));
+    assert!(matches!(
+        network.send_command(1, 0, &STOP),
+        CommandReply::Imposed(_)
+    ));
+    wait_for_stop(&mut train, 0);
+    assert_eq!(network.send_command(1, 0, &LIFT), CommandReply::Applied);
+    train.wait_for_permission_end(Some(3));
+}

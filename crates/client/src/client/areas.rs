@@ -1,0 +1,54 @@
+//! What a [`crate::NetworkClient`] needs of each area's client.
+
+use vumara_authority::{Encoding, Request, SegmentId};
+use vumara_crossing::AreaPermission;
+use vumara_protocol::DeviceId;
+
+use super::Client;
+use crate::{DeviceHandle, GroupId, Micros, TrainHandle};
+
+impl Client {
+    pub(crate) fn has_device(&self, device: DeviceId) -> bool {
+        self.indexes.get_index(device).is_some()
+    }
+
+    /// Like [`Self::send_request`], but the permission's lifetime counts from `requested_us`.
+    pub(crate) fn send_area_request(
+        &mut self,
+        now: Micros,
+        requested_us: Micros,
+        train: TrainHandle,
+        request: &Request,
+    ) {
+        self.height_probed_us = now;
+        let train = &mut self.trains[train.0 as usize];
+        train.network_request_us = Some(requested_us);
+        train.send_request(now, request, request.encode(), &mut self.outbox);
+    }
+
+    /// Returns what this area permits `train` on `segment`. `is_ahead` tells whether a segment is
+    /// beyond the train's front.
+    pub(crate) fn find_block_permission(
+        &self,
+        now: Micros,
+        train: TrainHandle,
+        segment: SegmentId,
+        is_ahead: impl Fn(SegmentId) -> bool,
+    ) -> Option<AreaPermission> {
+        (self.trains[train.0 as usize].permission).find_block_permission(now, segment, is_ahead)
+    }
+
+    /// Closes the connections of `group`, whose devices keep their sessions, until [`Self::resume_group`].
+    pub(crate) fn suspend_group(&mut self, group: GroupId) {
+        self.outbox.links.suspend_group(group);
+        for &device in &self.group_members[group.0 as usize] {
+            with_session!(self, device, probes.clear());
+        }
+    }
+
+    /// Also obtains a reference height at once, unless the client has a recent one.
+    pub(crate) fn resume_group(&mut self, group: GroupId) {
+        self.outbox.links.resume_group(group);
+        self.height_probed_us = 0;
+    }
+}

@@ -1,0 +1,92 @@
+//! One train's sessions in all areas, and the connections that they need.
+
+use vumara_authority::Request;
+use vumara_crossing::Planner;
+use vumara_layout::AreaId;
+use vumara_protocol::{DeviceId, DeviceKeys};
+
+use super::{AreaClient, NetworkGroupId};
+use crate::{DeviceHandle, Micros, SessionStatus, TrainHandle, UsageError};
+
+/// What a train is to one area's client.
+pub(super) enum AreaSession {
+    WithoutKeys,
+    /// The newest roster that the client has verified lacks the device.
+    Unlisted(Box<DeviceKeys>),
+    Rejected(UsageError),
+    Added(TrainHandle, DeviceId),
+}
+
+pub(super) struct NetworkTrain {
+    pub(super) planner: Planner,
+    pub(super) group: NetworkGroupId,
+    /// By [`AreaId`].
+    pub(super) sessions: Vec<AreaSession>,
+    /// By [`AreaId`]: whether the train counts among the users of its group's connections.
+    is_connected: Vec<bool>,
+    /// When the application made its newest request.
+    pub(super) requested_us: Option<Micros>,
+}
+
+impl NetworkTrain {
+    pub(super) fn new(group: NetworkGroupId, cluster_ids: &[[u8; 16]]) -> Self {
+        Self {
+            planner: Planner::new(cluster_ids),
+            group,
+            sessions: (cluster_ids.iter().map(|_| AreaSession::WithoutKeys)).collect(),
+            is_connected: vec![false; cluster_ids.len()],
+            requested_us: None,
+        }
+    }
+
+    pub(super) fn find_handle(&self, area: AreaId) -> Option<TrainHandle> {
+        match self.sessions[area.index()] {
+            AreaSession::Added(handle, _) => Some(handle),
+            _ => None,
+        }
+    }
+
+    /// Sends the planner's `requests`, and adapts the connections to its new state.
+    pub(super) fn send_requests(
+        &mut self,
+        now: Micros,
+        requests: Vec<(AreaId, Request)>,
+        areas: &mut [AreaClient],
+    ) {
+        for (area, request) in requests {
+            if let (Some(handle), Some(requested_us)) = (self.find_handle(area), self.requested_us)
+            {
+                (areas[area.index()].client).send_area_request(now, requested_us, handle, &request);
+            }
+        }
+        self.update_connections(areas);
+    }
+
+    pub(super) fn update_connections(&mut self, areas: &mut [AreaClient]) {
+        for (area, AreaClient { client, groups, .. }) in (0..).map(AreaId).zip(areas) {
+            let is_needed = match self.sessions[area.index()] {
+                AreaSession::WithoutKeys | AreaSession::Rejected(_) => false,
+                AreaSession::Unlisted(_) => true,
+                AreaSession::Added(handle, _) => {
+                    match client.get_session_status(DeviceHandle::Train(handle)) {
+                        SessionStatus::Closed | SessionStatus::Opening => true,
+                        SessionStatus::Open => {
+                            self.requested_us.is_none() || self.planner.needs_area(area)
+                        }
+                        SessionStatus::KeysRevoked | SessionStatus::LayoutMismatch => false,
+                    }
+                }
+            };
+            if std::mem::replace(&mut self.is_connected[area.index()], is_needed) == is_needed {
+                continue;
+            }
+            let group = &mut groups[self.group.0 as usize];
+            group.user_count = group.user_count + u32::from(is_needed) - u32::from(!is_needed);
+            match (is_needed, group.user_count) {
+                (true, 1) => client.resume_group(group.id),
+                (false, 0) => client.suspend_group(group.id),
+                _ => {}
+            }
+        }
+    }
+}
