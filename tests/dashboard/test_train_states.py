@@ -152,10 +152,10 @@ def test_a_stop_hides_no_wait_for_cycle(cluster, page):
     with cluster.connect_client() as client:
         trains = create_deadlock(client)
         impose_restrictions(client, [commands.StopAll(), commands.StopBlocks((2,))])
-        for train, path in zip(trains[1:], [[4, 6], [7, 5]], strict=True):
+        for train, path in zip(trains, [[2, 4], [4, 6], [7, 5]], strict=True):
             train.send_move(path)
         client.wait_for_answers(*trains, timeout_s=TIMEOUT_S)
-    expect(page.locator("#counts")).to_contain_text("2 stopped")
+    expect(page.locator("#counts")).to_contain_text("3 stopped")
     assert "Trains 1 → 2 → 1" in page.locator("#cycles").inner_text()
 
 
@@ -195,15 +195,17 @@ def send_move(client, train, path):
 @with_long_lifetimes
 def test_shows_the_queue_for_a_block(cluster, page):
     selection = page.locator("#selection")
-    with cluster.connect_client() as client:
+    with cluster.connect_client() as client, cluster.connect_client() as idle_client:
         dispatcher = impose_restrictions(client, [commands.Closure((1,))])
         trains, _ = register_trains(client, [0, 5])
+        # A client that is polled would follow the notification of the lift, and take the block.
+        trains[1] = idle_client.add_train(1)
         report_states(client, {1: client.add_sensor(1)}, {1: SensorState.CLEAR})
 
         def is_queued():
             """Renews the tickets, which last 8 s. Only train 0 asks while the block is open."""
             send_move(client, trains[0], [0])
-            send_move(client, trains[1], [5, 3])
+            send_move(idle_client, trains[1], [5, 3])
             client.execute_command(dispatcher, commands.Lift(0), TIMEOUT_S)
             send_move(client, trains[0], [0, 2])
             client.execute_command(
