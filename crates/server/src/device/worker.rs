@@ -24,10 +24,6 @@ use crate::timer::{Clock, WAKER_TOKEN};
 
 /// One read per connection per turn, so a busy connection delays the others by at most this much.
 const READ_BUFFER_BYTES: usize = 16 << 10;
-/// A round with this many inputs per read has served gateways. They batch for milliseconds anyway,
-/// so the next pause is [`GATEWAY_PAUSE_FACTOR`] times as long (journal/gateway-frames.md).
-const GATEWAY_INPUTS_PER_READ: usize = 4;
-const GATEWAY_PAUSE_FACTOR: u32 = 5;
 const SWEEP_INTERVAL_US: Micros = 250_000;
 /// The longest time without a received byte. Devices send pings far more often.
 const IDLE_TIMEOUT_US: Micros = 60_000_000;
@@ -149,7 +145,7 @@ impl DeviceThread {
                 self.ready
                     .push_connection(id, self.endpoint.is_authenticated(id));
             }
-            let pause = self.read_connections(now);
+            self.read_connections(now);
             self.write_deliveries(&mut deliveries, now);
             if self.mailbox.is_slot_needed.swap(false, Ordering::Relaxed) {
                 self.close_superseded_connections();
@@ -160,7 +156,9 @@ impl DeviceThread {
             }
             // An input is not used before the next input set, so the thread need not wake for each
             // packet (journal/server-threads.md). Answers end the pause.
-            if self.ready.is_empty() && !events.is_empty() && self.pause_until(round_start + pause)
+            if self.ready.is_empty()
+                && !events.is_empty()
+                && self.pause_until(round_start + self.shared.poll_interval)
             {
                 self.write_deliveries(&mut deliveries, now);
             }
@@ -262,9 +260,8 @@ impl DeviceThread {
         });
     }
 
-    /// Returns the least time between the start of this round and the next poll.
-    fn read_connections(&mut self, now: Micros) -> Duration {
-        let (mut byte_count, mut received_bytes, mut read_count) = (0, 0, 0);
+    fn read_connections(&mut self, now: Micros) {
+        let (mut byte_count, mut received_bytes) = (0, 0);
         let initial_shed_count = self.endpoint.statistics().shed_input_count;
         self.ready.start_round();
         (self.endpoint).set_flow_status(self.shared.flow.read_status(now));
@@ -277,7 +274,7 @@ impl DeviceThread {
             match self.read_connection(id, now) {
                 // A group frame is several times shorter than the work that it causes.
                 Ok(length) => {
-                    (received_bytes, read_count) = (received_bytes + length as u64, read_count + 1);
+                    received_bytes += length as u64;
                     byte_count += length.max(self.received.inputs.as_bytes().len() - decoded_length)
                 }
                 Err(error) => self.close_connection(id, &error),
@@ -296,7 +293,6 @@ impl DeviceThread {
         let Received {
             inputs, arrivals, ..
         } = &mut self.received;
-        let is_gateway_round = inputs.len() >= GATEWAY_INPUTS_PER_READ * read_count.max(1);
         if !inputs.is_empty() {
             let byte_count = inputs.as_bytes().len();
             self.shared.metrics.input_count.inc_by(inputs.len() as u64);
@@ -304,12 +300,6 @@ impl DeviceThread {
             (self.shared.arrivals).append_items(byte_count, |queued| queued.append(arrivals));
             (self.shared.inputs).append_items(byte_count, |queued| queued.append(inputs));
         }
-        self.shared.poll_interval
-            * if is_gateway_round {
-                GATEWAY_PAUSE_FACTOR
-            } else {
-                1
-            }
     }
 
     fn read_connection(&mut self, id: ConnectionId, now: Micros) -> io::Result<usize> {
