@@ -17,6 +17,7 @@ pub use replies::RESIGN_INTERVAL_US;
 pub use routes::MAX_ROUTES_PER_DEVICE;
 
 use crate::state::get_roster;
+use crate::state::session::Session;
 use crate::state::table::DeviceTable;
 use crate::{Arrival, CheckpointJob, Implementation, Outbox, StateMachine};
 use failed_opens::FailedOpens;
@@ -165,10 +166,7 @@ impl Executor {
             } else if !session.is_superseded(&arrival.header) {
                 let is_resent = self.routes.add_route(arrival);
                 self.requester.record_arrival(arrival, is_resent);
-                if let Some(hint) = session.create_hint(&arrival.header) {
-                    let outbox = &mut self.output.outboxes[arrival.connection.thread_index()];
-                    outbox.session_hints.push((arrival.connection, hint));
-                }
+                send_session_hint(&session, arrival, &mut self.output.outboxes);
             }
         }
         arrivals.clear();
@@ -295,6 +293,9 @@ impl Executor {
                     }
                 });
             }
+            if let Some(route) = self.routes.find_last_route(device) {
+                send_session_hint(&session, &route, &mut self.output.outboxes);
+            }
         }
     }
 
@@ -310,5 +311,13 @@ impl Executor {
         self.replies.discard_resends();
         self.statistics.failure_count += 1;
         (self.output.events).push(ExecutionEvent::Failed { height, reason });
+    }
+}
+
+#[inline]
+fn send_session_hint(session: &Session, arrival: &Arrival, outboxes: &mut [Outbox]) {
+    if let Some(hint) = session.create_hint(&arrival.header) {
+        let outbox = &mut outboxes[arrival.connection.thread_index()];
+        outbox.session_hints.push((arrival.connection, hint));
     }
 }

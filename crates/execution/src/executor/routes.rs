@@ -122,10 +122,15 @@ impl Routes {
         self.table.device_count()
     }
 
+    /// Returns the route of `device` that arrived last, unless it is answered.
+    pub(super) fn find_last_route(&self, device: DeviceId) -> Option<Arrival> {
+        load_route(self.table.get_record(device), device)
+    }
+
     /// Iterates over the route of each device that arrived last.
     pub(super) fn iter_last_routes(&self) -> impl Iterator<Item = Arrival> {
         let devices = (0..self.device_count()).map(DeviceId);
-        devices.filter_map(|device| load_route(self.table.get_record(device), device))
+        devices.filter_map(|device| self.find_last_route(device))
     }
 
     /// Returns whether the same input was already waiting on the same connection.

@@ -76,4 +76,17 @@ fn only_an_open_with_a_wrong_session_gets_a_hint() {
         let open = create_open(TRAINS[2], session, nonce);
         assert_eq!(find_hint(link, open), None);
     }
+
+    let batch = replica.create_batch([]);
+    let job = replica.executor.begin_batch(batch, false).unwrap();
+    replica.send_input(link, &create_open(TRAINS[2], 0, 3));
+    replica.executor.finish_batch(job.run());
+    replica.poll_executor();
+    let mut frame = Vec::new();
+    expected.write_frame(&mut frame);
+    assert_eq!(
+        replica.read_bytes(link),
+        frame,
+        "the open arrived during a batch"
+    );
 }
