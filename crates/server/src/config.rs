@@ -66,7 +66,7 @@ pub struct ListenAddresses {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct DeviceSettings {
-    /// By default one per 1,000 trains up to 4, or one per million devices, and at most half of the cores.
+    /// By default one per million devices, and at most half of the cores.
     pub thread_count: Option<u8>,
     /// Further connections are closed at once. The open-file limit may lower this.
     pub max_connection_count: usize,
@@ -87,9 +87,7 @@ impl Default for DeviceSettings {
 impl DeviceSettings {
     pub(crate) fn choose_thread_count(&self, roster: &DeviceRoster) -> u8 {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        // A stop of all trains costs 3 system calls per train, in one burst (journal/input-cost.md).
-        let burst_count = (roster.train_count / 1_000).min(4);
-        let default_count = (roster.device_count().div_ceil(1_000_000).max(burst_count) as usize)
+        let default_count = (roster.device_count().div_ceil(1_000_000) as usize)
             .min(core_count / 2)
             .clamp(1, 16);
         self.thread_count.unwrap_or(default_count as u8)

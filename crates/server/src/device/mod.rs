@@ -1,5 +1,6 @@
 //! Device connections: one thread accepts them, and hands each to the least loaded device thread.
 
+mod burst;
 mod flow;
 mod read_queue;
 mod superseded;

@@ -12,6 +12,7 @@ use vumara_consensus::Micros;
 use vumara_execution::{Arrival, ConnectionId, DeviceEndpoint, Received};
 use vumara_protocol::{Challenge, Input, InputList};
 
+use super::burst::{BurstWrite, MIN_WRITES_PER_THREAD, choose_writer_count, write_burst};
 use super::read_queue::ReadQueue;
 use super::superseded::ConnectionIndex;
 use super::{Deliveries, DeviceMailbox, FlowBoard};
@@ -75,6 +76,8 @@ pub(crate) struct DeviceThread {
     received: Received,
     read_buffer: Vec<u8>,
     sent_bytes: usize,
+    /// The most threads for a burst of writes.
+    writer_count: usize,
     /// When the endpoint's held answers are due.
     answer_deadline: Option<Micros>,
 }
@@ -106,6 +109,7 @@ impl DeviceThread {
             received: Received::default(),
             read_buffer: vec![0; READ_BUFFER_BYTES],
             sent_bytes: 0,
+            writer_count: choose_writer_count(),
             answer_deadline: None,
         })
     }
@@ -213,15 +217,48 @@ impl DeviceThread {
             .write_paced_answers(now, &mut deliveries.answers);
         let notification_count = self.endpoint.statistics().notification_count - initial_count;
         (self.shared.metrics.notification_count).inc_by(notification_count);
-        while let Some(id) = self.endpoint.pop_writable() {
-            self.write_output(id, now);
+        let mut ids = Vec::from_iter(std::iter::from_fn(|| self.endpoint.pop_writable()));
+        if ids.len() >= 2 * MIN_WRITES_PER_THREAD
+            && self.writer_count > 1
+            && self.interceptor.is_none()
+        {
+            ids = self.write_in_parallel(ids, now);
         }
+        ids.into_iter().for_each(|id| self.write_output(id, now));
         if self.sent_bytes > 0 {
             self.shared
                 .metrics
                 .device_sent_bytes
                 .inc_by(std::mem::take(&mut self.sent_bytes) as u64);
         }
+    }
+
+    /// Writes the output of the distinct connections `ids`. Returns those that were not written.
+    fn write_in_parallel(&mut self, mut ids: Vec<ConnectionId>, now: Micros) -> Vec<ConnectionId> {
+        ids.retain(|&id| find_connection(&mut self.connections, id).is_some());
+        ids.sort_unstable_by_key(|id| id.slot_index());
+        let mut remaining_ids = ids.iter().peekable();
+        let mut writes = Vec::from_iter(self.connections.iter_mut().flatten().filter_map(
+            |connection| {
+                let id = remaining_ids.next_if_eq(&&connection.id)?;
+                Some(BurstWrite {
+                    socket: &mut connection.socket,
+                    bytes: self.endpoint.get_output(*id),
+                    result: None,
+                })
+            },
+        ));
+        write_burst(&mut writes, self.writer_count);
+        let mut results = Vec::from_iter(writes.into_iter().map(|write| write.result)).into_iter();
+        ids.retain(|&id| {
+            match results.next().flatten() {
+                Some(Ok(byte_count)) => self.record_write(id, now, byte_count, byte_count),
+                Some(Err(error)) => self.close_connection(id, &error),
+                None => return true,
+            }
+            false
+        });
+        ids
     }
 
     fn open_connection(&mut self, serial: u64, mut stream: TcpStream, now: Micros) {
@@ -381,14 +418,28 @@ impl DeviceThread {
             let written_bytes = connection.socket.write_bytes(frames)?;
             (written_bytes, written_bytes)
         };
+        self.record_write(id, now, written_bytes, consumed_bytes);
+        Ok(())
+    }
+
+    /// The socket has taken `written_bytes`, which stand for `consumed_bytes` of the endpoint's output.
+    fn record_write(
+        &mut self,
+        id: ConnectionId,
+        now: Micros,
+        written_bytes: usize,
+        consumed_bytes: usize,
+    ) {
         self.endpoint.consume_output(id, consumed_bytes);
         self.sent_bytes += written_bytes;
+        let Some(connection) = find_connection(&mut self.connections, id) else {
+            return;
+        };
         let blocked_since = connection
             .blocked_since
             .filter(|_| written_bytes == 0)
             .unwrap_or(now);
         connection.blocked_since = (!connection.socket.is_writable).then_some(blocked_since);
-        Ok(())
     }
 
     fn close_expired_connections(&mut self, now: Micros) {
