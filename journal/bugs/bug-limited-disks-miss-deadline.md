@@ -7,6 +7,6 @@
 - **Cause:** Syncs wait for the disks' refills, so a simulated ordering takes up to about 450 ms. Devices with a session keep the deadline there, also across restarts.
   A new session needs [3 orderings](bug-successive-orderings-miss-deadline.md), and beside 2 liars waited 1.4 to 1.5 s. The longer waits of reports
   on the machine came with shed reports. By reading, the smallest listing window carries 1x only up to a latency of about 800 ms.
-- **Why it stays open:** A vote must be synced before it is sent. [Earlier attempts](../slow-disks.md) removed other syncs from that path, and saving an ordering needs a new frame.
-- **Test:** `new_sessions_keep_the_deadline_on_limited_disks` in `schedules/missed_deadlines.rs` is expected to fail.
+- **Why it stays open:** A vote must be synced before it is sent. [Earlier attempts](../slow-disks.md) removed other syncs from that path. Session hints have since saved a new session's third ordering, but the longer waits have not been traced.
+- **Test:** `new_sessions_keep_the_deadline_on_limited_disks` in `schedules/missed_deadlines.rs` passes with those hints.
   `national_load_on_limited_disks_keeps_the_deadline_across_restarts` in `schedules/load.rs` passes. No test shows the waits of several seconds.

@@ -136,9 +136,8 @@ fn new_sessions_after_a_partition_keep_the_deadline_beside_2_liars_on_a_national
     }));
 }
 
-/// Each of those 3 orderings takes about 450 ms, since its syncs wait for the disks' next refills.
+/// An ordering takes up to 450 ms, since its syncs wait for the disks' next refills. A session hint saves the third.
 #[test]
-#[should_panic(expected = "the deadline is missed")]
 fn new_sessions_keep_the_deadline_on_limited_disks() {
     let mut cluster = Cluster::start_loaded(Config {
         topology: Topology::NATIONAL,
