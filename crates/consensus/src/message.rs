@@ -38,7 +38,7 @@ pub enum Message {
     Set(Arc<InputSet>),
     /// Statements about one tick: the sender's own, or verified ones that it passes on.
     Statements(Vec<Arc<TickStatement>>),
-    /// Sent every [`crate::timing::HEARTBEAT_INTERVAL`].
+    /// Sent about every [`crate::timing::HEARTBEAT_INTERVAL`], and in an idle cluster with every set.
     Heartbeat(Heartbeat),
     /// Asks for a notarized set.
     SetRequest {

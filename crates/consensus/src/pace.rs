@@ -47,15 +47,20 @@ impl Pace {
         self.last_fast_tick = self.last_fast_tick.max(tick);
     }
 
+    /// Returns whether nothing waits for the ticks after `applied_tick`.
+    pub(crate) fn is_idle(&self, now: Micros, applied_tick: u64) -> bool {
+        applied_tick >= self.last_fast_tick && now >= self.input_at + IDLE_TIMEOUT
+    }
+
     /// Returns the interval for the ticks after `applied_tick`.
     pub(crate) fn choose_interval(&self, now: Micros, applied_tick: u64) -> Micros {
         let settings = &self.settings;
-        let interval = if applied_tick < self.last_fast_tick {
-            0
-        } else if now < self.input_at + IDLE_TIMEOUT {
+        let interval = if self.is_idle(now, applied_tick) {
+            settings.idle_tick_interval_us
+        } else if applied_tick >= self.last_fast_tick {
             settings.tick_interval_us
         } else {
-            settings.idle_tick_interval_us
+            0
         };
         // Only the end of a period can have a checkpoint.
         (interval.min(settings.checkpoint_interval_ms * MILLISECOND / PERIOD_TICKS))

@@ -138,6 +138,9 @@ impl OrderingThread {
         while let Some(batch) = self.pending_prunes.pop_front_if(is_synced) {
             self.log.push_command(LogCommand::Prune(batch.view));
         }
+        if let Some(batch) = self.pending_prunes.front() {
+            self.archive.request_sync(batch.height);
+        }
     }
 
     fn create_context(&mut self, now: Micros) -> PeerContext<'_> {

@@ -59,7 +59,9 @@ struct Cursors {
     skipped_tick: u64,
     /// The highest tick from which a needed replica abstains.
     abstained_tick: u64,
-    heartbeat_at: Micros,
+    /// See [`Pace::is_idle`], at the last heartbeat.
+    is_idle: bool,
+    heartbeat_sent_at: Option<Micros>,
     repaired_at: Micros,
     /// By peer, when its next proof of a checkpoint may be verified.
     checkpoint_proof_at: [Micros; REPLICA_COUNT],

@@ -142,7 +142,12 @@ impl Node {
         let first_tick = self.cursors.skipped_tick.max(self.cursors.started_tick);
         let ticks = first_tick.clamp(applied_tick, last_tick)..=last_tick;
         self.clock.advance(now, ticks.clone());
-        if self.outbox.is_due(now, self.cursors.heartbeat_at) {
+        let shares_packet = self.may_send_heartbeats_with_set(now);
+        if shares_packet {
+            // The synchronization may turn the clock back.
+            self.send_sets(now);
+        }
+        if shares_packet || self.outbox.is_due(now, self.get_heartbeat_deadline()) {
             let committed_height = self.history.chain.get_committed().height;
             self.clock.queued_batch_count = self
                 .history
@@ -177,14 +182,37 @@ impl Node {
         }
         (self.pace).record_voters(applied_tick, self.peers.find_voters(now));
         (self.pace).accelerate_through(self.history.find_last_key_change_tick());
+        self.cursors.is_idle = self.pace.is_idle(now, applied_tick);
         self.clock.paced_interval = (self.pace.choose_interval(now, applied_tick))
             .max(self.lister.saturation.compute_min_interval());
         self.clock.is_saturated = self.lister.saturation.is_saturated();
     }
 
+    /// If the pace is about the heartbeat interval, each set takes a heartbeat along. That saves a
+    /// packet per peer, and a wake-up at either end.
+    fn may_send_heartbeats_with_set(&self, now: Micros) -> bool {
+        const MIN_INTERVAL: Micros = HEARTBEAT_INTERVAL * 3 / 4;
+        self.clock.paced_interval >= MIN_INTERVAL
+            && (MIN_INTERVAL..self.get_heartbeat_interval()).contains(&self.clock.interval)
+            && self.clock.get_listing_tick() > self.cursors.listed_tick
+            && (self.cursors.heartbeat_sent_at).is_some_and(|time| now >= time + MIN_INTERVAL)
+    }
+
+    /// An idle cluster has no heartbeats between its ticks.
+    fn get_heartbeat_interval(&self) -> Micros {
+        match self.cursors.is_idle {
+            true => HEARTBEAT_INTERVAL.max(self.clock.interval + self.clock.interval / 4),
+            false => HEARTBEAT_INTERVAL,
+        }
+    }
+
+    fn get_heartbeat_deadline(&self) -> Micros {
+        (self.cursors.heartbeat_sent_at).map_or(0, |time| time + self.get_heartbeat_interval())
+    }
+
     fn send_heartbeats(&mut self, now: Micros) {
-        self.cursors.heartbeat_at = now + HEARTBEAT_INTERVAL;
-        self.outbox.wake_at(self.cursors.heartbeat_at);
+        self.cursors.heartbeat_sent_at = Some(now);
+        self.outbox.wake_at(self.get_heartbeat_deadline());
         let executed_tick = self.get_executed_tick();
         let lag_ticks =
             (self.get_peers_executed_tick(now, MATCH_QUORUM)).saturating_sub(executed_tick);

@@ -11,7 +11,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
@@ -27,8 +27,10 @@ use crate::node_requester::NodeRequester;
 use file::{FileName, FileWriter};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// Frequent, small syncs do not delay those of the write-ahead log.
-const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+/// A sync commits the file system's journal, for which the log of a slow disk waits. So the archive
+/// syncs only when pruning needs that, or after this many bytes.
+const MAX_UNSYNCED_BYTES: usize = 4 << 20;
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A copy of one response that takes longer hangs.
 const COPY_TIMEOUT: Duration = Duration::from_secs(30);
 /// A series of I/O errors that lasts longer is permanent. A successful retry, or a pause of this
@@ -42,7 +44,7 @@ const MAX_FILE_BYTES: u64 = 8 << 20;
 const MIN_FILE_COUNT: u64 = 16;
 /// The archive shrinks to leave this much of its file system to the log and the snapshots.
 const MIN_AVAILABLE_BYTES: u64 = 1 << 30;
-/// At one input every 2 s, a device adds about 17 KiB an hour.
+/// At one input every 2 s, a device adds about 12 KiB an hour.
 const DEFAULT_BYTES_PER_DEVICE: u64 = 32 << 10;
 /// Empty batches take up to about 100 MiB an hour.
 const DEFAULT_BASE_BYTES: u64 = 256 << 20;
@@ -108,6 +110,8 @@ pub(crate) struct Archive {
     /// Whether `files` was listed, or that has failed permanently.
     is_listed: AtomicBool,
     progress: Mutex<ArchiveProgress>,
+    /// Pruning waits until this height is synced.
+    awaited_height: AtomicU64,
     /// The newest file that could not be read.
     damaged_file: Mutex<Option<FileName>>,
     /// By file, or `None` for the listing.
@@ -127,6 +131,7 @@ impl Archive {
             files: Mutex::default(),
             is_listed: AtomicBool::new(false),
             progress: Mutex::default(),
+            awaited_height: AtomicU64::new(0),
             damaged_file: Mutex::default(),
             error_series: Mutex::default(),
             progressed_at: Mutex::new(Instant::now()),
@@ -153,6 +158,11 @@ impl Archive {
             true => ArchiveProgress::INACTIVE,
             false => *self.progress.lock(),
         }
+    }
+
+    /// Makes the archive sync once it has copied the batch at `height`.
+    pub fn request_sync(&self, height: u64) {
+        self.awaited_height.store(height, Ordering::Relaxed);
     }
 
     fn record_read_error(&self, name: FileName, error: &io::Error) {
@@ -280,6 +290,7 @@ impl Archive {
                     .take()
                     .map_or_else(|| ArchiveWriter::open(self), Ok)?;
                 while self.max_bytes > 0 && !shutdown.is_requested() && open.copy_batches(node)? {}
+                open.sync_if_due()?;
                 writer = Some(open);
                 io::Result::Ok(())
             };
@@ -291,7 +302,7 @@ impl Archive {
             if let Err(error) = &result {
                 self.record_writer_error(error, Instant::now());
                 *self.progress.lock() = ArchiveProgress::INACTIVE;
-                thread::sleep(SYNC_INTERVAL);
+                thread::sleep(WRITE_RETRY_INTERVAL);
             }
         }
     }
@@ -355,7 +366,7 @@ struct ArchiveWriter<'a> {
     /// Each process starts a new file, so an interrupted record is always a file's last.
     file: Option<(FileName, FileWriter)>,
     next_height: u64,
-    synced_at: Instant,
+    unsynced_bytes: usize,
 }
 
 impl<'a> ArchiveWriter<'a> {
@@ -398,14 +409,24 @@ impl<'a> ArchiveWriter<'a> {
             archive,
             file: None,
             next_height,
-            synced_at: Instant::now(),
+            unsynced_bytes: 0,
         };
         writer.sync_file()?;
         Ok(writer)
     }
 
+    fn sync_if_due(&mut self) -> io::Result<()> {
+        let synced_height = self.archive.progress.lock().synced_height;
+        let awaited_height = self.archive.awaited_height.load(Ordering::Relaxed);
+        let is_awaited = synced_height < awaited_height && awaited_height < self.next_height;
+        match is_awaited || self.unsynced_bytes >= MAX_UNSYNCED_BYTES {
+            true => self.sync_file(),
+            false => Ok(()),
+        }
+    }
+
     fn sync_file(&mut self) -> io::Result<()> {
-        self.synced_at = Instant::now();
+        self.unsynced_bytes = 0;
         self.file.iter().try_for_each(|(_, file)| file.sync())?;
         let height = self.next_height.saturating_sub(1);
         *self.archive.progress.lock() = ArchiveProgress {
@@ -492,9 +513,7 @@ impl<'a> ArchiveWriter<'a> {
         };
         archive.files.lock().insert(*name, extent);
         archive.progress.lock().copied_height = extent.written_height;
-        if self.synced_at.elapsed() >= SYNC_INTERVAL {
-            self.sync_file()?;
-        }
-        Ok(())
+        self.unsynced_bytes += record.len();
+        self.sync_if_due()
     }
 }

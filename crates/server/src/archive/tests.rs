@@ -318,9 +318,14 @@ fn pruning_waits_only_for_an_archive_that_works() {
     };
     assert_eq!(get_heights(), (0, 0));
     let mut writer = ArchiveWriter::open(&archive).unwrap();
-    writer.synced_at = now + Duration::from_secs(3_600);
     append_batches(&mut writer, &batches).unwrap();
     assert_eq!(get_heights(), (64, 0));
+    for (awaited_height, expected) in [(65, 0), (64, 64)] {
+        archive.request_sync(awaited_height);
+        writer.sync_if_due().unwrap();
+        assert_eq!(get_heights(), (64, expected));
+    }
+    *archive.progress.lock() = ArchiveProgress::default();
     ArchiveWriter::open(&archive).unwrap();
     assert_eq!(get_heights(), (64, 64));
     let disabled = create_archive(directory.path(), 0);

@@ -17,7 +17,7 @@ use crate::ReplicaConfig;
 pub const LAST_MOVE_FILE: &str = "last-move.toml";
 
 /// What the data directory records of the last start.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct LastMoveFile {
     format_version: FormatVersion,
@@ -126,8 +126,14 @@ impl LastMove {
         Ok(())
     }
 
-    /// The data directory must be locked.
+    /// The data directory must be open, which has also synced its names.
     pub fn write_file(&self) -> Result<()> {
+        // A slow disk needs its syncs for catching up.
+        if read_toml::<LastMoveFile>(&self.path, Visibility::Public)
+            .is_ok_and(|it| it == self.current)
+        {
+            return Ok(());
+        }
         let temporary_path = self.path.with_extension("new");
         // Only an interrupted call leaves this file.
         _ = fs::remove_file(&temporary_path);
