@@ -37,6 +37,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 ## Devices
 
 - [client](client.md): one library for a single train and for a large gateway.
+- [handover](handover.md): the floor for passing a block to the next train, and what each notification gains.
 - [output-voting](output-voting.md): how each replica answers every input cheaply.
 - [gateway-frames](gateway-frames.md): fewer bytes per input for gateways.
 - [radio](radio.md): slow links, outages and overload at the device.

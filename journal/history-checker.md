@@ -70,3 +70,22 @@ railway through one state machine, with 250 batches a second, 7 signers and 1% o
 | 1x, 30 min | 57,600,000 | 3,564,000 | 2.6 GB | 14 to 46 s (load average 83) | 11.6 GB |
 
 Recording costs 18 to 36 ns per input or acknowledgement, and 0.5 to 1.2 µs per certificate.
+
+## Passes
+
+With notifications the checker held 266 bytes per input, so 30 s at 64x would have taken over 30 GB.
+
+| Option | Result |
+|---|---|
+| Windows of time | The only bound that holds for every railway. Not built: an unanswered input, a ticket and a withholding all reach across any cut, so every index would need its own carry-over. |
+| Spill the partition to a file | Not built. It saves the encoded events, a quarter of the memory by estimate. |
+| **Read chunks on demand, and check groups of devices that share no block in turn** | Chosen. No check changes, and each seeded violation gives the same report in one pass and in many. |
+
+One history of 15.3 million inputs at 16x (747 MB), checked once by each version on a busy machine, with equal statistics:
+
+| Version | Passes | Peak memory | CPU time |
+|---|---|---|---|
+| All in memory | 1 | 4.06 GB | 30 s |
+| Passes | 7 | 0.88 GB | 38 s |
+
+At 64x, 184 million inputs took 32 passes and 43 s.

@@ -34,3 +34,15 @@ nothing about latency on an idle machine.
 
 At 1x the kernel's cost per packet dominates. At 10x an input cost 7 µs, far from the goal of 1.5 µs: half of that is
 the system time of 14 calls per set and send interval, which does not grow with the rate.
+
+## With notifications
+
+At the default motion, 5 times real time, releases and repetitions raise the requests at 1x from 2,000 to 5,100 a second. An input then cost 4.2 µs at 64x and 5.7 µs at 32x,
+on a starved 32-core host, and 132 to 145 µs at 1x direct. The 8 threads of 1x were two thirds busy, so the thread count now follows these costs.
+
+The profile at 16x is flat: the kernel has 24%, the load generator's own code about 13%, and no function 9%. Its hottest instructions are cache misses in the client and in the allocator.
+
+| Tried | Result |
+|---|---|
+| Prefetch the trains of an answer group, of a notification and of a portion of requests; find a device's handle without reading the device | Rejected. At 16x an input cost 4.2, 3.6 and 3.8 µs instead of 4.1, 4.2 and 4.6, but the unchanged replicas' cost in the same runs varied by the same factors. |
+| Send every 16 ms instead of every 4 ms | About 4.2 µs at 16x, against 6.3 µs at 10x and 4 ms. Not adopted: it adds 6 ms to the mean wait, and lowers the replicas' measured cost too. |

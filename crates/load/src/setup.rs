@@ -15,9 +15,10 @@ pub(crate) const REQUEST_PERIOD_US: u64 = 2_000_000;
 /// A connection set with this many inputs per second coalesces its writes.
 const COALESCING_INPUT_RATE: f64 = 1000.0;
 const COALESCING_INTERVAL_US: u64 = 4_000;
-/// The CPU time of one input, and of writing to and reading from a set's 7 connections.
-const INPUT_COST_S: f64 = 3e-6;
-const EXCHANGE_COST_S: f64 = 100e-6;
+/// The CPU time of one periodic input, and of writing to and reading from a set's 7 connections.
+/// Both include the releases and repetitions that the trains' motion adds.
+const INPUT_COST_S: f64 = 4e-6;
+const EXCHANGE_COST_S: f64 = 200e-6;
 /// Busier threads add queueing delay to every wait.
 const TARGET_UTILIZATION: f64 = 0.45;
 /// Open files besides sockets: per process, and per thread.
