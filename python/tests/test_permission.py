@@ -59,12 +59,22 @@ def test_rest_of_the_reply_applies_at_once_and_is_not_undone(permission, fields,
     assert list_segments(permission, 9_000) == (expected or [0])
 
 
-def test_unconfirmed_block_takes_the_speed_limit_and_keeps_its_on_sight_flag(permission):
+def test_unconfirmed_block_takes_the_speed_limit_and_is_on_sight_if_either_reply_says_so(
+    permission,
+):
     apply_reply(permission, 1_000, changes={2: PERMIT})
     apply_reply(permission, 8_000, [2, 4], changes={4: PERMIT | {"speed_limit_kmh": 60}})
     blocks = permission.get_path([0], 8_000)
-    assert [block.is_on_sight for block in blocks] == [False, True, False, False]
+    assert [block.is_on_sight for block in blocks] == [False, True, True, False]
     assert blocks[2].speed_limit_kmh == 60
+
+
+def test_superseded_reply_makes_an_unconfirmed_block_on_sight(permission):
+    passage = UNKNOWN | {"is_on_sight": True, "speed_limit_kmh": 25}
+    encoding = encode_reply(changes={2: passage}, mask=2)
+    permission.apply_restrictions(decode_value(TrainReply, encoding))
+    blocks = permission.get_path([0], 8_000)
+    assert [block.is_on_sight for block in blocks] == [False, True, False, False]
 
 
 def test_block_beyond_an_obstacle_was_not_permitted(permission):

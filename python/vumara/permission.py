@@ -134,8 +134,8 @@ class Permission:
             if not reply.unconfirmed_mask >> index & 1:
                 blocks.append(_create_block(state, previous.get(link)))
             elif earlier := permitted.get(link):
-                detection, is_on_sight = earlier.state.detection, earlier.state.is_on_sight
-                state = replace(state, detection=detection, is_on_sight=is_on_sight)
+                is_on_sight = state.is_on_sight or earlier.state.is_on_sight
+                state = replace(state, detection=earlier.state.detection, is_on_sight=is_on_sight)
                 blocks.append(replace(earlier, state=state))
             else:
                 was_on_sight = link in previous and previous[link].is_on_sight
@@ -201,6 +201,7 @@ def _restrict_block(usable: _UsableBlock, newer: HeldBlock, is_unconfirmed: bool
         usable.state,
         speed_limit_kmh=min(limits_kmh, default=None),
         is_stopped=usable.state.is_stopped or newer.is_stopped,
+        is_on_sight=usable.state.is_on_sight or newer.is_on_sight,
     )
     if is_unconfirmed:
         return replace(usable, state=state)
