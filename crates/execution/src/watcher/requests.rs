@@ -88,7 +88,7 @@ impl Watcher {
         let is_repeatable = self.handle_description(context, train, reply);
         // The queue decided before this extension, after which the claimant may wait for the train.
         let subjects = &self.watches.trains[train.0 as usize].subjects;
-        if subjects.iter().any(|it| matches!(it, Subject::Ticket(_)))
+        if subjects.iter().any(|it| matches!(it, Subject::Expiry(_)))
             && (reply.authority.last()).is_some_and(|held| self.is_granted(held.segment))
         {
             self.watches.outdate_train(train, Priority::Urgent);
@@ -113,9 +113,11 @@ impl Watcher {
         if obstruction.is_some() || end == AuthorityEnd::Ready {
             let segments = executed.request.get_path().iter().take(MAX_PATH_LENGTH);
             blocks.extend((segments.skip(held_count)).map_while(|&it| context.find_block(it)));
-        } else if held_count == 0 {
-            // A deregistration deletes the yield orders that name the train.
-            (self.watches).outdate_subject(Subject::Command, Priority::Urgent);
+        } else if held_count == 0 && !self.previous_path.is_empty() {
+            // A deregistration deletes the yield orders that name the train. A recall shows no leader.
+            for leader in [executed.train, TrainId::RECALL] {
+                (self.watches).outdate_subject(Subject::Claimant(leader), Priority::Urgent);
+            }
         }
         let obstacle_index =
             obstruction.and_then(|it| blocks.iter().position(|&block| block == it.0));
@@ -133,7 +135,7 @@ impl Watcher {
         let awaited_blocks = &mut self.watches.trains[executed.train.0 as usize].awaited_blocks;
         if awaited_blocks[..] != blocks[..] {
             blocks[..].clone_into(awaited_blocks);
-            (self.watches).outdate_subject(Subject::Ticket(executed.train), Priority::Urgent);
+            (self.watches).outdate_subject(Subject::Claimant(executed.train), Priority::Urgent);
         }
     }
 
@@ -206,6 +208,7 @@ impl Watcher {
     /// Watches what can end a reservation, withholding, yield order or queue claim of `claimant`.
     fn watch_claim(&mut self, context: &Context<'_>, train: TrainId, claimant: TrainId) {
         self.watches.add_subject(Subject::Command);
+        self.watches.add_subject(Subject::Claimant(claimant));
         let Some(watch) = (self.watches.trains.get(claimant.0 as usize))
             .filter(|watch| claimant != train && !watch.awaited_blocks.is_empty())
         else {
@@ -220,7 +223,6 @@ impl Watcher {
             let states = last_state.map_or(StateSet::ALL, StateSet::exclude_state);
             self.watches.add_block_subject(block, states);
         }
-        self.watches.add_subject(Subject::Ticket(claimant));
         self.watches.add_subject(Subject::Expiry(expiry_ms));
     }
 }

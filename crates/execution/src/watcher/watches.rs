@@ -44,9 +44,9 @@ pub(super) enum Subject {
     Restriction(RestrictionId),
     /// The lifting of a stop or speed limit on a held block, if that restriction's blocks are unknown.
     BlockRestriction,
-    /// A change of the blocks that this train waits for.
-    Ticket(TrainId),
-    /// Any command with an effect and any deregistration, since most can end a claim.
+    /// A change of the blocks that this train waits for, or its deregistration.
+    Claimant(TrainId),
+    /// Any command with an effect, since most can end a claim.
     Command,
     /// The first batch with a logical time above this one.
     Expiry(u64),

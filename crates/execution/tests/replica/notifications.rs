@@ -2,6 +2,7 @@
 
 use crate::driver::{Link, Replica, get_tables};
 use crate::inputs::*;
+use crate::reconfiguration::Fixture;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -12,11 +13,12 @@ use vumara_authority::{
     AuthorityEnd, BlockId, Command, Encoding, Obstacle, Outcome, Request, Restriction,
     RestrictionId, SegmentId, SensorState, TrainId, TrainReply,
 };
+use vumara_change::ReplicaChange;
 use vumara_consensus::FlowStatus;
 use vumara_execution::{NOTIFICATION_INTERVAL_US, StateMachine};
 use vumara_protocol::frame::{ReplicaFrame, Subscription};
 use vumara_protocol::input_codec::EncodedInputs;
-use vumara_protocol::{Batch, DeviceId, DeviceRoster, Input, InputKind};
+use vumara_protocol::{Batch, DeviceId, DeviceRoster, Input, InputKind, ReplicaId, SigningKey};
 
 const STOP_ID: RestrictionId = RestrictionId(1);
 
@@ -305,6 +307,42 @@ fn notifications_follow_the_newest_input_to_its_subscribed_connections() {
     let request = create_move(train, 4, &[0, 1]);
     gateway.replica.send_input(unsubscribed_link, &request);
     assert_eq!(count_notifications(&mut gateway, 3), [0; 4]);
+}
+
+#[test]
+fn old_and_added_trains_are_notified_after_a_change() {
+    let mut fixture = Fixture::start(get_tables());
+    let link = connect_subscribed(&mut fixture.replica);
+    let request = create_move(TRAINS[0], 2, &[0, 1]);
+    fixture.replica.exchange_input(link, &request).unwrap();
+    let change = fixture.prepare_change(Default::default(), |amendment| {
+        amendment.device_counts[1] += 1;
+        amendment.replica = Some(ReplicaChange {
+            index: ReplicaId::new(3).unwrap(),
+            public_key: Some(SigningKey::from_seed([99; 32]).public_key()),
+            implementation: None,
+            addresses: None,
+        });
+    });
+    fixture.confirm_change(&change);
+    let mut gateway = Gateway {
+        replica: fixture.replica,
+        link,
+        sequence: 9,
+        is_stepping: false,
+    };
+    let added_train = ROSTER.device_count() + 1;
+    gateway
+        .replica
+        .execute_batch([create_open(added_train, 0, 1)]);
+    let registration = create_registration(added_train, 0, 6);
+    assert_eq!(
+        gateway.execute_inputs([create_new_report(6, Occupied), registration]),
+        []
+    );
+    let reports = [1, 6].map(|block| create_new_report(block, Disturbed));
+    let expected = [TRAINS[0], added_train].map(|device| (device, true));
+    assert_eq!(gateway.execute_inputs(reports), expected);
 }
 
 fn draw_request(rng: &mut SmallRng, reply: &TrainReply) -> Request {
