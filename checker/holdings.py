@@ -15,7 +15,7 @@ from .order import Order
 from .passages import Passages, apply_exemptions
 from .paths import Path
 from .steps import StepBounds
-from .takeovers import Withholding, bound_withholding
+from .takeovers import Withholding, bound_withholding, find_withholding_end
 from .tickets import Tickets
 from .yield_orders import YieldOrders
 
@@ -43,7 +43,7 @@ class Holdings:
         self.report = report
         self.certain: dict[int, list[Holding]] = defaultdict(list)
         self.possible: dict[int, list[Holding]] = defaultdict(list)
-        # By block, one for each open whose reply lists it.
+        # By block, one for each open at which a train may have held it.
         self.withholdings: dict[int, list[Withholding]] = defaultdict(list)
         self.claims: list[ObstacleClaim] = []
         self.passages = Passages(effects, report)
@@ -56,9 +56,21 @@ class Holdings:
 
     def add_open(self, opening: Operation, path: Path, completions: list[Operation]) -> None:
         if path:
-            withholding = bound_withholding(self.order, self.steps, opening, path, completions)
-            for segment in path:
-                self.withholdings[self.effects.header.segment_blocks[segment]].append(withholding)
+            self.add_withholding(
+                bound_withholding(self.order, self.steps, opening, path, completions)
+            )
+
+    def add_lost_open(self, request: Operation, path: Path, start: int) -> None:
+        """The train of `request` may have held `path` at an open between `start` and `request`."""
+        end = find_withholding_end(self.order, self.steps, request.latest >> RANK_BITS)
+        train = self.effects.header.get_index(request.device)
+        self.add_withholding(
+            Withholding(train, path, request.latest, range(0), range(start + 1, end))
+        )
+
+    def add_withholding(self, withholding: Withholding) -> None:
+        for segment in withholding.path:
+            self.withholdings[self.effects.header.segment_blocks[segment]].append(withholding)
 
     def check_passages(self) -> None:
         """Follows the checks of all trains."""
@@ -190,7 +202,7 @@ class Holdings:
             each.train == holder
             and position in each.possible
             and not each.admits_segment(sender, segment)
-            and not any(each.possible.start <= start < position for start in other_starts)
+            and not any(each.opened_by <= start < position for start in other_starts)
             for each in self.withholdings.get(block, ())
         )
 

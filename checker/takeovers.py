@@ -14,6 +14,8 @@ class Withholding(NamedTuple):
 
     train: int
     path: tuple[int, ...]
+    # A position that does not precede the open.
+    opened_by: int
     certain: range
     possible: range
 
@@ -37,13 +39,19 @@ def bound_withholding(
     last_height = int(order.heights[np.searchsorted(order.decided_by_us, end_us) - 1])
     removals = [each.earliest for each in completions if each.latest > position]
     certain_end = min([(last_height + 1) << RANK_BITS, *removals])
-
-    # The open is less than one step after a step, and the end is the first step after E + A.
-    wait_step_count = 1 - (-(MAX_LOGICAL_LEAD_MS + max(waits_ms)) // STEP_MS)
-    age_limit_ms = max(each.parameters.age_limit_ms for each in header.configurations)
-    end_height = steps.find_height_after(height, wait_step_count + age_limit_ms // STEP_MS + 1)
-    possible_end = min(end_height << RANK_BITS, INFINITY)
+    possible_end = find_withholding_end(order, steps, height)
     train = header.get_index(opening.device)
     return Withholding(
-        train, path, range(position + 1, certain_end), range(position + 1, possible_end)
+        train, path, position, range(position + 1, certain_end), range(position + 1, possible_end)
     )
+
+
+def find_withholding_end(order: Order, steps: StepBounds, height: int) -> int:
+    """Returns a position by which an open at or below `height` no longer withholds any block."""
+    header = order.history.header
+    # The open is less than one step after a step, and the end is the first step after E + A.
+    wait_ms = max(header.list_removal_waits_ms(height))
+    wait_step_count = 1 - (-(MAX_LOGICAL_LEAD_MS + wait_ms) // STEP_MS)
+    age_limit_ms = max(each.parameters.age_limit_ms for each in header.configurations)
+    end_height = steps.find_height_after(height, wait_step_count + age_limit_ms // STEP_MS + 1)
+    return min(end_height << RANK_BITS, INFINITY)

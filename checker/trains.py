@@ -40,6 +40,8 @@ class TrainChecker:
         permits = effects.find_effective_commands("PermitOnSight", train)
         self.on_sight_blocks = {block for each in passages + permits for block in each.command[2]}
         self.last_position = 0
+        # The key generation and the session after the last request or answered open.
+        self.session = (0, 0)
         # The earliest position since the last reply at which a removal may have completed.
         self.removed_from = INFINITY
         # The paths that the train may have, given its unanswered requests.
@@ -51,6 +53,7 @@ class TrainChecker:
     def check_operations(self, operations: Iterable[Operation]) -> None:
         for operation in operations:
             self.apply_removals(operation.latest)
+            self.follow_session(operation)
             try:
                 if operation.decision is not None:
                     self.check_reply(operation, decode_train_reply(operation.decision))
@@ -62,6 +65,16 @@ class TrainChecker:
         self.apply_removals(INFINITY)
         self.release_blocks(self.certain, set(), INFINITY)
         self.release_blocks(self.possible, set(), INFINITY)
+
+    def follow_session(self, operation: Operation) -> None:
+        """A request of a new session implies an open whose answer was lost."""
+        if operation.kind == Kind.OPEN:
+            if operation.decision is not None:
+                self.session = (operation.generation, operation.session + 1)
+        elif self.session != (operation.generation, operation.session):
+            self.session = (operation.generation, operation.session)
+            for path in self.candidates:
+                self.holdings.add_lost_open(operation, path, self.last_position)
 
     def add_violation(self, promise: Promise, operation: Operation, message: str) -> None:
         self.report.add_violation(promise, f"train={self.train} {operation.describe()}: {message}")

@@ -82,6 +82,21 @@ def clear_second_rear(history: HistoryBuilder) -> bytes:
     return encode_reply(PATH_END, REAR, encode_held_block(1, CLEAR), encode_held_block(2, CLEAR))
 
 
+@expect_violation("justification")
+def withhold_block_without_even_a_lost_open(history: HistoryBuilder, is_faulty: bool) -> None:
+    second_rear = encode_held_block(2, OCCUPIED)
+    history.request_move(
+        1, [2, 3], encode_reply(PATH_END, second_rear, encode_held_block(3, CLEAR))
+    )
+    if not is_faulty:
+        history.send_input(BLOCK_COUNT + 1, "open")
+        history.sessions[BLOCK_COUNT + 1] += 1
+        history.height += 1
+    history.request_move(1, [3], encode_reply(PATH_END, encode_held_block(3, CLEAR)))
+    outcome = encode_obstruction(2, b"\x00" + encode_u32(1))
+    history.request_move(0, [0, 1, 2], encode_reply(outcome, REAR, encode_held_block(1, CLEAR)))
+
+
 @expect_violation("certificate")
 def keep_two_signers(history: HistoryBuilder, is_faulty: bool) -> None:
     del history.request_move(0, [0], STANDING)["proofs"][3 - is_faulty :]
