@@ -65,6 +65,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 
 - [overload](overload.md): what a cluster sheds above its capacity.
 - [slow-execution](slow-execution.md): a correct replica that executes slowly.
+- [input-cost](input-cost.md): what an input costs the device and execution threads.
 - [notifications](notifications.md): how a replica finds the devices whose answers are outdated.
 - [slow-disks](slow-disks.md) †: disks with few operations per second.
 - [deadline-tail](deadline-tail.md): the simulator's seeds that missed the deadline.

@@ -14,7 +14,7 @@ rounds of a handover (the release, a `Clear` dated after it, the follower's requ
 | **Shared code reads inputs and replies, outside the replicated state** | Chosen. A defect costs a period, and never a wrong answer. |
 
 A reply names what it depends on: its held blocks with their detection, its obstacle, and its restrictions. So the notifier keeps one byte per block, which says
-which sensor states outdate whom. An unchanged report reads only that byte. A request and reply that equal the previous pair cost one hash.
+which sensor states outdate whom. An unchanged report reads only that byte. A request and reply that equal the previous pair cost one hash. [The cost](input-cost.md) is about 10% of execution.
 
 ## What the property test found
 
@@ -24,11 +24,12 @@ The first version missed 7 or more of 1,500 histories, all with a block that is 
 | Miss | Fix |
 |---|---|
 | A restore rebuilt the watches from the stored answers, which do not say which blocks a claimant waits for | The restore also reads the tickets. |
-| A deregistration deletes the yield orders that name the train, and a recall does not name its leader | A deregistration notifies every train that a claim delays. |
+| A deregistration deletes the yield orders that name the train, and a recall does not name its leader | A deregistration notifies the trains that it delayed, and all recalled ones. At first it notified every train behind any claim, which one train could flood. |
+| Later, in 2 of 3,000 histories with border requests: a train's own extension makes the claimant wait for it, which ends the claim | A train that is extended up to a queued block is notified at once. |
 
-Then 3,000 histories of 150 batches had no miss. CI runs 100.
+Then 4,000 histories of 150 batches had no miss. CI runs 102.
 
-These are left to the period, because each follows a wait of 8 s or more, or needs a search of the whole queue: a sensor that falls silent, the expiry of a
+These are left to the period, because each follows a wait of 8 s or more, or needs a search of the whole queue, or changes no permission: a border claim that stops being `Ready` or becomes `Due`, a sensor that falls silent, the expiry of a
 withholding or of a 60 s claim, and a claim that ends because a third train's ticket closes a cycle.
 
 ## Choices
