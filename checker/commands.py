@@ -16,6 +16,7 @@ TWO_DISPATCHER_COMMANDS = {
 # Commands from this tag on make changes or only read. The header has the changes that they made.
 FIRST_CLUSTER_TAG = b"\x80"
 UNKNOWN_RESTRICTION = ("Refused", ("UnknownRestriction",))
+NOT_AUTHORIZED = ("Refused", ("NotAuthorized",))
 
 
 class Command(NamedTuple):
@@ -89,6 +90,9 @@ class CommandEffects:
         self.header = header
         self.report = report
         self.commands = list(self.decode_commands(operations))
+        self.refused_devices = {
+            each.operation.device for each in self.commands if each.reply == NOT_AUTHORIZED
+        }
         self.restrictions: dict[int, list[Lifetime]] = defaultdict(list)
         self.closures: dict[int, list[Lifetime]] = defaultdict(list)
         self.stopped_blocks: dict[int, list[Lifetime]] = defaultdict(list)
@@ -202,9 +206,44 @@ class CommandEffects:
     def check_replies(self, rotations: dict[int, list[Rotation]]) -> None:
         for command in self.commands:
             if command.reply is not None:
+                self.check_authorization(command)
                 self.check_confirmation(command, rotations)
                 self.check_existence(command, command.reply)
                 self.check_named_blocks(command)
+
+    def check_authorization(self, command: Command) -> None:
+        """Checks rule 30."""
+        operation, (name, target, *fields) = command.operation, command.command
+        dispatcher = self.header.get_index(operation.device)
+        is_initial = dispatcher < self.header.initial_counts[DeviceClass.DISPATCHER]
+        is_guest = dispatcher in self.header.guests or (
+            not is_initial and operation.device in self.refused_devices
+        )
+        is_refused = command.reply == NOT_AUTHORIZED
+        if not is_guest or name.startswith(("List", "Show")):
+            must_be_refused = may_be_refused = False
+        elif name == "Lift":
+            foreign = [
+                each
+                for each in self.restrictions.get(target, ())
+                if each.origin.operation.device != operation.device
+            ]
+            # A lift that takes effect is itself the end of the certain range.
+            must_be_refused = any(
+                each.certain.start <= operation.earliest <= each.certain.stop for each in foreign
+            )
+            may_be_refused = self.is_unrecorded(target) or any(
+                operation.earliest in each.possible for each in foreign
+            )
+        else:
+            is_stop = name == "Impose" and fields[0][0].startswith("Stop")
+            must_be_refused = may_be_refused = not is_stop
+        if must_be_refused and not is_refused:
+            message = f"{name} of a guest must be refused with NotAuthorized"
+            self.report.add_violation("rules", f"{operation.describe()}: {message}")
+        elif is_refused and not may_be_refused:
+            message = f"dispatcher={dispatcher} is authorized for {name}"
+            self.report.add_violation("justification", f"{operation.describe()}: {message}")
 
     def check_named_blocks(self, command: Command) -> None:
         """Checks that only a stop order takes effect for a block that does not exist."""
@@ -222,10 +261,9 @@ class CommandEffects:
     def check_confirmation(self, command: Command, rotations: dict[int, list[Rotation]]) -> None:
         """Checks that another dispatcher had sent an equal command, where two are needed."""
         operation, (name, target, *_) = command.operation, command.command
-        counts = self.header.get_configuration(operation.earliest >> RANK_BITS).device_counts
         is_foreign_lift = (
             name == "Lift"
-            and counts[DeviceClass.DISPATCHER] > 1
+            and self.header.initial_counts[DeviceClass.DISPATCHER] - len(self.header.guests) > 1
             and all(
                 lifetime.origin.operation.device != operation.device
                 for lifetime in self.restrictions.get(target, ())

@@ -111,9 +111,14 @@ BOOL, U8, U16, U32, U64 = (define_scalar(code) for code in "?BHIQ")
 IDS, TEXT, OPTIONAL_ID = decode_identifiers, decode_text, define_option(U32)
 CLEAR, OCCUPIED, UNKNOWN = range(3)
 
-REQUEST = define_variants(Register=[IDS], Move=[IDS, U64])
+REQUEST = define_variants(
+    Register=[IDS], Move=[IDS, U64], Enter=[IDS, U64], Claim=[IDS, U64], Wait=[IDS, U64]
+)
 OBSTACLE = define_variants(Held=[U32], Closed=[U32], Occupied=[], Unknown=[], AwaitingClear=[])
-AUTHORITY_END = define_variants(PathEnd=[], Unmarked=[], Obstructed=[U32, OBSTACLE])
+AUTHORITY_END = define_variants(
+    PathEnd=[], Unmarked=[], Obstructed=[U32, OBSTACLE], Ready=[], Due=[U32, OBSTACLE],
+    Queued=[U32, OBSTACLE],
+)  # fmt: skip
 REQUEST_REFUSAL = define_variants(
     TrainRemoved=[], PathTooLong=[], AlreadyRegistered=[], NotRegistered=[], EmptyPath=[],
     UnknownSegment=[U8], Disconnected=[U8], RepeatedBlock=[U8], BlockHeld=[U32, U32],
@@ -144,7 +149,7 @@ COMMAND_REFUSAL = define_variants(
     UnknownRestriction=[], TrainRemoved=[], NotRegistered=[], BlockNotUnknown=[U32], NoRemoval=[],
     RemovalTooEarly=[U64], TooManyProposals=[], SpeedTooHigh=[], UnknownClosure=[], InvalidGiver=[],
     BlockNotHeld=[U32], HandoverPending=[U32, U32], TextTooLong=[], UnprintableText=[],
-    NameInUse=[U32], InvalidLeader=[],
+    NameInUse=[U32], InvalidLeader=[], NotAuthorized=[],
 )  # fmt: skip
 RESTRICTION_KIND = define_variants(
     Closure=[], StopBlocks=[], StopTrain=[U32], StopAll=[], SpeedLimit=[U16]

@@ -34,6 +34,7 @@ def check_grant_order(holdings: Holdings, reports: SensorReports, report: Report
         for ticket in tickets.find_tickets(block, operation.earliest):
             if (
                 ticket.train != header.get_index(operation.device)
+                and not ticket.is_paused
                 and ticket.issued_by < min_rank
                 and tickets.is_certainly_first(ticket, operation.earliest)
                 and is_certainly_available(holdings, reports, ticket, operation)

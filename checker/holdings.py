@@ -31,6 +31,8 @@ class ObstacleClaim(NamedTuple):
     is_move: bool = False
     # Whether the train's stop explains a `Closed`.
     may_be_stop: bool = False
+    # Whether the queue explains a `Held`. Only the end of a `Claim` or `Wait` says so.
+    is_queued: bool | None = None
 
 
 class Holdings:
@@ -104,18 +106,19 @@ class Holdings:
 
     def check_obstacles(self, detections: DetectionClaims) -> None:
         """Follows the checks above. Adds what each claim implies for the block's report."""
-        for operation, segment, obstacle, is_move, may_be_stop in self.claims:
+        for operation, segment, obstacle, is_move, may_be_stop, is_queued in self.claims:
             position, name = operation.earliest, obstacle and obstacle[0]
             block = self.effects.header.segment_blocks[segment]
             train = self.effects.header.get_index(operation.device)
             orders = self.yield_orders.find_orders(train, block, position) if is_move else []
             if obstacle and name == "Held":
                 holder = obstacle[1]
-                if self.may_be_rival(operation, segment, holder):
+                if not is_queued and self.may_be_rival(operation, segment, holder):
                     continue
-                if all(each.value != holder for each in orders):
-                    tickets = self.tickets.find_tickets(block, position) if is_move else []
-                    if holder == train or all(each.train != holder for each in tickets):
+                if is_queued or all(each.value != holder for each in orders):
+                    may_be_queued = is_move and is_queued is not False
+                    tickets = self.tickets.find_tickets(block, position) if may_be_queued else []
+                    if holder == train or all(it.train != holder or it.is_paused for it in tickets):
                         message = f"train={holder} did not hold or wait for block={block}"
                         self.report.add_violation(
                             "justification", f"{operation.describe()}: {message}"

@@ -83,6 +83,8 @@ class Configuration(NamedTuple):
     parameters: Parameters
     # Retired blocks, and the added blocks that take over their restrictions.
     replacements: list[tuple[list[int], list[int]]]
+    # Those whose entry is a border. Their reverses leave the area.
+    entering_segments: frozenset[int]
 
 
 @dataclass
@@ -96,6 +98,8 @@ class Header:
     deadline_us: int | None
     excluded_intervals: list[tuple[int, int]]
     stream_count: int
+    # The initial guests. The history does not say which added dispatchers are guests.
+    guests: frozenset[int]
     segment_blocks: dict[int, int] = field(default_factory=dict)
     segment_boundaries: dict[int, tuple[int, int]] = field(default_factory=dict)
     # By block, the last height at which it exists.

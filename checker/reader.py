@@ -145,20 +145,26 @@ def read_parameters(fields: dict[str, int]) -> Parameters:
     return Parameters(*(int(fields[name]) for name in Parameters._fields))
 
 
+def read_entering_segments(fields: dict[str, Any]) -> frozenset[int]:
+    return frozenset(fields.get("entering_segments", ()))
+
+
 def read_configurations(line: dict[str, Any]) -> list[Configuration]:
     changes = line.get("changes", [])
     roster = line["initial_roster" if changes else "roster"]
     counts = [roster[f"{each.name.lower()}_count"] for each in DeviceClass]
     keys = [bytes.fromhex(key) for key in line["public_keys"]]
-    configurations = [Configuration(0, counts, keys, read_parameters(line["parameters"]), [])]
+    parameters, entering = read_parameters(line["parameters"]), read_entering_segments(line)
+    configurations = [Configuration(0, counts, keys, parameters, [], entering)]
     for change in changes:
         amendment, keys = change["amendment"], keys.copy()
         parameters = read_parameters(amendment["parameters"])
         if (replica := amendment["replica"]) and replica["public_key"]:
             keys[replica["index"]] = bytes.fromhex(replica["public_key"])
         pairs = [(each["retired_blocks"], each["added_blocks"]) for each in change["replacements"]]
+        counts, entering = amendment["device_counts"], read_entering_segments(change)
         configurations.append(
-            Configuration(change["height"], amendment["device_counts"], keys, parameters, pairs)
+            Configuration(change["height"], counts, keys, parameters, pairs, entering)
         )
     return configurations
 
@@ -197,6 +203,7 @@ def read_header(file: BinaryIO, has_unregistered_trains: bool, has_operators: bo
         deadline_us=line["deadline_us"],
         excluded_intervals=[(each["start"], each["end"]) for each in line["excluded_intervals"]],
         stream_count=line["stream_count"],
+        guests=frozenset(line.get("guest_dispatchers", ())),
     )
     for _ in range(header.final_counts[DeviceClass.SENSOR]):
         block = orjson.loads(file.readline())

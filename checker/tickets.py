@@ -21,6 +21,8 @@ class Ticket:
     held_blocks: list[int]
     # After an unanswered request, every block that may be an entry.
     entries: list[int]
+    # It was left by a `Wait`, so it delays nobody.
+    is_paused: bool = False
     renewed_at: int = 0
     # The bounds of the request that got its number.
     issued_from: int = 0

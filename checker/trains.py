@@ -4,11 +4,11 @@ from collections.abc import Iterable
 from itertools import product
 
 from .commands import CommandEffects, check_lowest_value
-from .encoding import UNKNOWN, DecodeError, Variant, decode_request, decode_train_reply
+from .encoding import CLEAR, UNKNOWN, DecodeError, Variant, decode_request, decode_train_reply
 from .freshness import UNCONFIRMED, DetectionClaims
 from .holdings import Holdings, ObstacleClaim
 from .model import INFINITY, RANK_BITS, Holding, Kind, Operation, Promise, Report
-from .paths import Path, judge_request, list_results
+from .paths import QUEUEING_REQUESTS, Path, judge_request, list_results, starts_at_border
 from .tickets import Ticket
 
 # The refusals of a registration that depend on a block's state, as obstacles.
@@ -16,6 +16,8 @@ BLOCK_REFUSALS = {"BlockHeld": "Held", "BlockClosed": "Closed", "BlockNotOccupie
 PATH_END = ("Accepted", ("PathEnd",))
 TRAILER_FLAG = 1
 RECALL = ("Held", 2**32 - 1)
+# The obstacles that the ends of a `Claim` or `Wait` can name.
+OBSTACLES_BY_END = {"Due": ("Held", "Occupied", "Unknown", "AwaitingClear"), "Queued": ("Held",)}
 
 
 class TrainChecker:
@@ -97,12 +99,24 @@ class TrainChecker:
                 self.candidates.add(())
                 self.removed_from = min(self.removed_from, completion.earliest)
 
-    def record_move(self, operation: Operation, request: Variant) -> None:
-        """Records what `request` ends if it is an accepted move."""
-        if request[:2] == ("Move", ()):
+    def record_move(self, operation: Operation, request: Variant, end: Variant = ()) -> None:
+        """Records what `request` ends if it is an accepted move, whose AuthorityEnd is `end`."""
+        block = self.header.segment_blocks.get(request[1][0]) if request[1] else None
+        if request[0] == "Register" or (request[1] and block is None) or end[1:] == (block, RECALL):
+            return
+        if request[0] != "Move":
+            # A border request needs neither a registration nor its first block.
+            results = {
+                block in self.collect_blocks(held) if request[1] else bool(held)
+                for held in self.candidates
+            }
+            if results == {False}:
+                return
+            if results != {True}:
+                operation = operation._replace(decision=None)
+        if block is None:
             self.holdings.passages.deregistrations[self.train].append(operation)
-        elif request[0] == "Move" and request[1][0] in self.header.segment_blocks:
-            block = self.header.segment_blocks[request[1][0]]
+        else:
             self.holdings.yield_orders.record_arrival(operation, self.train, block)
 
     def add_unanswered_request(self, operation: Operation, request: Variant) -> None:
@@ -110,8 +124,9 @@ class TrainChecker:
         segment_blocks = self.header.segment_blocks
         blocks = [segment_blocks[each] for each in request[1] if each in segment_blocks]
         self.holdings.yield_orders.record_path(operation, self.train, set(blocks))
-        if request[0] == "Move":
-            self.holdings.tickets.add_possible_ticket(operation, Ticket(self.train, [], blocks[1:]))
+        entries = {"Register": [], "Move": blocks[1:]}.get(request[0], blocks)
+        ticket = Ticket(self.train, [], entries, request[0] == "Wait")
+        self.holdings.tickets.add_possible_ticket(operation, ticket)
         heights = self.header.list_distinct_heights(
             operation.earliest >> RANK_BITS, operation.latest >> RANK_BITS
         )
@@ -225,7 +240,7 @@ class TrainChecker:
 
     def check_acceptance(self, operation: Operation, outcome: Variant, path: Path) -> None:
         request = decode_request(operation.payload)
-        self.record_move(operation, request)
+        self.record_move(operation, request, outcome[1])
         height = operation.earliest >> RANK_BITS
         verdicts = [judge_request(self.header, held, request, height) for held in self.candidates]
         retained_counts = [verdict for verdict in verdicts if isinstance(verdict, int)]
@@ -237,20 +252,28 @@ class TrainChecker:
             self.report_wrong_path(operation, outcome, path)
         elif not fitting_counts:
             self.add_violation("rules", operation, f"path={path} is no marked prefix of {request}")
-        elif request[0] == "Move" and outcome[1][-1] == RECALL:
-            self.holdings.tickets.end_tickets(self.train, operation.earliest)
-            self.holdings.retentions.append((operation, outcome[1][1], True))
-            if len(path) not in fitting_counts or outcome[1][1] not in self.collect_blocks(
-                path[1:]
-            ):
-                self.add_violation("rules", operation, f"path={path} does not fit a recall")
-        elif request[0] == "Move":
+        elif request[0] != "Register" and outcome[1][::2] == ("Obstructed", RECALL):
+            self.check_recall(operation, request, outcome[1][1], path, fitting_counts)
+        elif request[0] != "Register":
             self.check_extension(operation, request, fitting_counts, outcome[1], len(path))
         elif outcome != PATH_END:
             self.add_violation("rules", operation, f"a registration has outcome={outcome}")
         else:
+            self.holdings.tickets.end_tickets(self.train, operation.earliest)
             for segment in path:
                 self.holdings.claims.append(ObstacleClaim(operation, segment, ("Registered",)))
+
+    def check_recall(
+        self, operation: Operation, request: Variant, block: int, path: Path, counts: list[int]
+    ) -> None:
+        """`counts` are the numbers of segments that the train may have retained."""
+        self.holdings.tickets.end_tickets(self.train, operation.earliest)
+        self.holdings.retentions.append((operation, block, True))
+        start = 0 if starts_at_border(self.header, request, operation.earliest >> RANK_BITS) else 1
+        if len(path) not in counts or block not in self.collect_blocks(path[start:]):
+            self.add_violation("rules", operation, f"path={path} does not fit a recall")
+        elif block == self.header.segment_blocks[path[0]]:
+            self.detections.add_claim(operation._replace(reference_height=0), block, 1 << CLEAR)
 
     def check_extension(
         self,
@@ -260,33 +283,45 @@ class TrainChecker:
         end: Variant,
         length: int,
     ) -> None:
-        """Checks rule 7 for a reply that has `length` segments and `end` as its AuthorityEnd."""
-        _, requested_path, marks = request
+        """Checks rule 7 or 29 for a reply that has `length` segments and the AuthorityEnd `end`."""
+        name, requested_path, marks = request
         blocks = [self.header.segment_blocks[segment] for segment in requested_path]
+        marked_indexes = [index for index in range(length, len(blocks)) if marks >> index & 1]
         # The greatest count claims the least, so it is right if any candidate is.
         retained_count, free_count = max(retained_counts), len(blocks)
-        if end[0] == "Obstructed" and end[1] in blocks[length:]:
+        free_end: Variant = ("PathEnd",) if length == len(blocks) else ("Unmarked",)
+        obstacle: Variant = end[2] if end[2:] else (None,)
+        is_queueing = name in QUEUEING_REQUESTS
+        if is_queueing:
+            free_count = marked_indexes[0] + 1 if marked_indexes else length
+            free_end = ("Ready",) if marked_indexes else free_end
+        may_be_obstruction = end[0] == "Obstructed" or (
+            is_queueing and obstacle[0] in OBSTACLES_BY_END.get(end[0], ())
+        )
+        if may_be_obstruction and end[1] in blocks[length:free_count]:
             free_count = blocks.index(end[1])
-            may_be_stop = end[2][0] == "Closed" and (
-                self.may_have_stop(operation, [end[1]], end[2][1])
+            may_be_stop = obstacle[0] == "Closed" and (
+                self.may_have_stop(operation, [end[1]], obstacle[1])
                 or (
                     free_count == retained_count
-                    and self.may_have_stop(operation, blocks[:length], end[2][1])
+                    and self.may_have_stop(operation, blocks[:length], obstacle[1])
                 )
             )
+            segment, is_queued = requested_path[free_count], end[0] == "Queued"
+            claim = ObstacleClaim(operation, segment, obstacle, True, may_be_stop)
             self.holdings.claims.append(
-                ObstacleClaim(operation, requested_path[free_count], end[2], True, may_be_stop)
+                claim._replace(is_queued=is_queued) if is_queueing else claim
             )
-        elif end != (("PathEnd",) if length == len(blocks) else ("Unmarked",)):
+        elif end != free_end:
             self.add_violation("justification", operation, f"end={end} at length={length}")
             return
-        if (marks & ((1 << free_count) - 1)) >> length:
+        if not is_queueing and marked_indexes and marked_indexes[0] < free_count:
             message = f"length={length} ends before a mark that has no obstacle"
             self.add_violation("justification", operation, message)
         for segment in requested_path[retained_count:free_count]:
             self.holdings.claims.append(ObstacleClaim(operation, segment, None, True))
         # A stop takes precedence over the obstacles that sensors cause.
-        stop_index = free_count + (end[0] == "Obstructed" and end[2][0] not in ("Held", "Closed"))
+        stop_index = free_count + (obstacle[0] not in (None, "Held", "Closed"))
         if retained_count < stop_index:
             unstopped_blocks = blocks[: min(retained_counts)] + blocks[retained_count:stop_index]
             stops = self.effects.list_stops(self.train, unstopped_blocks)
@@ -296,16 +331,23 @@ class TrainChecker:
                 self.holdings.retentions.append((operation, block, False))
 
         tickets, position = self.holdings.tickets, operation.earliest
+        is_overtaken = end[0] == "Due" and obstacle[0] in ("Held", "Occupied")
+        if is_overtaken and all(
+            each.train != self.train for each in tickets.find_tickets(end[1], position)
+        ):
+            message = f"no train has overtaken it in block={end[1]}, for which it had not asked"
+            self.add_violation("justification", operation, message)
         min_rank = tickets.get_earliest_issue(self.train, position)
-        for index in range(retained_count, length):
+        for index in range(retained_count, free_count if end == ("Ready",) else length):
             self.holdings.grants.append((operation, blocks[index], min_rank))
             min_rank = position if marks >> index & 1 else min_rank
-        mark_index = next((it for it in range(free_count, len(blocks)) if marks >> it & 1), None)
+        mark_index = next((it for it in marked_indexes if is_queueing or it >= free_count), None)
         if mark_index is None or retained_count < length:
             tickets.end_tickets(self.train, position)
         if mark_index is not None:
-            ticket = Ticket(self.train, blocks[:length], blocks[length : mark_index + 1])
-            if end[2] == ("Unknown",):
+            entries = blocks[length : mark_index + 1]
+            ticket = Ticket(self.train, blocks[:length], entries, name == "Wait")
+            if obstacle == ("Unknown",):
                 tickets.add_possible_ticket(operation, ticket)
             else:
                 tickets.add_certain_ticket(operation, ticket, min(retained_counts) < length)

@@ -86,6 +86,7 @@ fn record_history(
         },
         parameters: Default::default(),
         layout: layout.clone(),
+        guest_dispatchers: Vec::new(),
         starts_at_genesis: true,
         unrecorded_devices: Vec::new(),
         changes: Vec::new(),

@@ -6,6 +6,7 @@ use serde::Serialize;
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::io::Write;
+use vumara_layout::BoundaryId;
 use vumara_protocol::{Answer, AnswerProof, InputKind, Outcome};
 
 const EXPORT_VERSION: u32 = 2;
@@ -104,10 +105,18 @@ fn append_line(text: &mut Vec<u8>, line: &impl Serialize) {
 fn encode_header(history: &History, options: &CheckOptions) -> Vec<u8> {
     let header = &history.header;
     let mut text = Vec::new();
+    let list_entering_segments = |height| {
+        let layout = header.get_configuration(height).1;
+        let entries = (layout.borders()).flat_map(|(number, _)| [2 * number, 2 * number + 1]);
+        json!(Vec::from_iter(
+            entries.flat_map(|it| layout.entered_segments(BoundaryId(it)))
+        ))
+    };
     let describe_change = |change: &RecordedChange| {
         let replacements = (change.successions.iter())
             .map(|it| json!({"retired_blocks": [it.retired], "added_blocks": it.successors}));
         let mut description = json!(change.link);
+        description["entering_segments"] = list_entering_segments(change.link.height + 1);
         description["replacements"] = replacements.collect();
         description
     };
@@ -120,6 +129,8 @@ fn encode_header(history: &History, options: &CheckOptions) -> Vec<u8> {
         "roster": header.roster,
         "changes": Vec::from_iter(header.changes.iter().map(describe_change)),
         "initial_roster": header.get_configuration(0).0,
+        "guest_dispatchers": header.guest_dispatchers,
+        "entering_segments": list_entering_segments(0),
         "parameters": header.parameters,
         "starts_at_genesis": header.starts_at_genesis,
         "unrecorded_devices": header.unrecorded_devices,

@@ -2,11 +2,12 @@
 
 use crate::HistoryError;
 use crate::format::{self, HEADER_MAGIC};
+use borsh::BorshDeserialize;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
-use vumara_authority::{Parameters, TrainId};
+use vumara_authority::{DispatcherId, Parameters, TrainId};
 use vumara_change::Link;
 use vumara_config::ClusterConfig;
 use vumara_layout::Layout;
@@ -29,6 +30,8 @@ pub struct Header {
     pub public_keys: [PublicKey; REPLICA_COUNT],
     /// The cluster's devices, after `changes`.
     pub roster: DeviceRoster,
+    /// The guests, before `changes`.
+    pub guest_dispatchers: Vec<DispatcherId>,
     /// The cluster's time limits and quotas, before `changes`.
     pub parameters: Parameters,
     /// The cluster's track, after `changes`.
@@ -51,6 +54,7 @@ impl Header {
             epoch: config.epoch,
             public_keys: config.get_public_keys(),
             roster: config.roster,
+            guest_dispatchers: config.guest_dispatchers.clone(),
             parameters: config.parameters,
             layout,
             starts_at_genesis: true,
@@ -87,7 +91,11 @@ impl Header {
         );
         let path = directory.join(FILE_NAME);
         let mut write_file = || {
-            contents.extend(format::encode_chunk(&borsh::to_vec(&fields)?));
+            let mut body = borsh::to_vec(&fields)?;
+            if !self.guest_dispatchers.is_empty() {
+                borsh::to_writer(&mut body, &self.guest_dispatchers)?;
+            }
+            contents.extend(format::encode_chunk(&body));
             fs::create_dir_all(directory)?;
             io::Write::write_all(&mut fs::File::create_new(&path)?, &contents)
         };
@@ -132,10 +140,14 @@ impl Header {
         let [chunk] = &chunks[..] else {
             return Err(format!("chunk_count={} must be 1", chunks.len()));
         };
-        let body = format::verify_chunk(&contents[chunk.clone()])?;
+        let mut body = format::verify_chunk(&contents[chunk.clone()])?;
         let (id, epoch, public_keys, roster, parameters, starts_at_genesis, unrecorded, layout) =
-            borsh::from_slice::<(_, _, _, (DeviceRoster, [u32; 3]), _, _, _, Vec<u8>)>(body)
+            <(_, _, _, (DeviceRoster, [u32; 3]), _, _, _, Vec<u8>)>::deserialize(&mut body)
                 .map_err(|error| error.to_string())?;
+        let guest_dispatchers = match body {
+            [] => Vec::new(),
+            _ => borsh::from_slice(body).map_err(|error| error.to_string())?,
+        };
         let (roster, added_counts) = roster;
         if added_counts
             .iter()
@@ -161,6 +173,7 @@ impl Header {
             epoch,
             public_keys,
             roster,
+            guest_dispatchers,
             parameters,
             layout: Arc::new(Layout::from_bytes(&layout).map_err(|error| error.to_string())?),
             starts_at_genesis,

@@ -26,6 +26,7 @@ fn create_header() -> Header {
         },
         parameters: Default::default(),
         layout: Arc::new(Layout::straight_line(4)),
+        guest_dispatchers: Vec::new(),
         starts_at_genesis: true,
         unrecorded_devices: vec![1..2, 5..6],
         changes: Vec::new(),

@@ -175,6 +175,7 @@ impl Deployment {
             roster: self.cluster.roster,
             parameters: self.configuration.parameters,
             layout: self.configuration.layout.clone(),
+            guest_dispatchers: self.configuration.guest_dispatchers.clone(),
             starts_at_genesis: true,
             unrecorded_devices: Vec::new(),
             changes: Vec::new(),

@@ -19,6 +19,7 @@ pub(super) struct CommandStep {
     pub window: Window,
     pub subject: Subject,
     pub dispatcher: DispatcherId,
+    pub is_guest: bool,
     /// Its key generation and session number.
     pub session: (u16, u32),
     pub reference_height: u64,
@@ -61,11 +62,57 @@ fn list_rotation_heights(chain: &Chain) -> BTreeMap<u16, u64> {
     heights
 }
 
+/// Returns whether the dispatcher of `chain` is a guest. Only its refusals show that for one that a
+/// change has added.
+fn is_guest(context: &Context<'_>, chain: &Chain) -> bool {
+    let (header, device) = (
+        context.header,
+        chain.first().map(|it| it.1.input.header.device),
+    );
+    let class = device.and_then(|it| header.roster.classify_device(it));
+    let Some(DeviceClass::Dispatcher(index)) = class else {
+        return false;
+    };
+    if index < header.get_configuration(0).0.dispatcher_count {
+        return header.guest_dispatchers.contains(&DispatcherId(index));
+    }
+    let refusal = CommandReply::Refused(CommandRefusal::NotAuthorized).encode();
+    let mut responses = chain.iter().filter_map(|it| it.1.response.as_ref());
+    responses.any(|response| response.decision[..] == refusal[..])
+}
+
+/// Rule 30, apart from the owner of the restriction in a `Lift`.
+fn is_allowed_to_guests(command: &Command) -> bool {
+    match command {
+        Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. } => {
+            !matches!(
+                restriction,
+                Restriction::Closure { .. } | Restriction::SpeedLimit { .. }
+            )
+        }
+        _ => matches!(
+            command,
+            Command::Lift { .. }
+                | Command::ListRestrictions { .. }
+                | Command::ListReasons { .. }
+                | Command::ListRestrictionDetails { .. }
+                | Command::ListTrains { .. }
+                | Command::ListPassages { .. }
+                | Command::ListProposals { .. }
+                | Command::ShowRestriction { .. }
+                | Command::ShowTrain { .. }
+                | Command::ShowTrainDetails { .. }
+                | Command::ShowBlock { .. }
+        ),
+    }
+}
+
 impl CommandStep {
     /// Omits opens, commands about the cluster itself, and unanswered commands that cannot have had an effect.
     pub fn decode_chain(context: &Context<'_>, chain: Chain) -> impl Iterator<Item = Self> {
         let roster = context.header.roster;
         let rotation_heights = list_rotation_heights(&chain);
+        let is_guest = is_guest(context, &chain);
         let commands = chain.into_iter().filter(|(_, it)| {
             it.input.header.kind != InputKind::Open && !is_cluster_payload(it.input.payload())
         });
@@ -109,11 +156,12 @@ impl CommandStep {
                 );
             }
             redirect_stop_order(context, &mut command, window.from.height);
-            if let Err(refusal) = validate_command(
-                context,
-                &command,
-                operation.response.as_ref().map(|it| it.reception.height),
-            ) {
+            let height = operation.response.as_ref().map(|it| it.reception.height);
+            let validity = match is_guest && !is_allowed_to_guests(&command) {
+                true => Err(CommandRefusal::NotAuthorized),
+                false => validate_command(context, &command, height),
+            };
+            if let Err(refusal) = validity {
                 if let Some(reply) = reply.filter(|reply| *reply != CommandReply::Refused(refusal))
                 {
                     context.report_violation(
@@ -131,6 +179,7 @@ impl CommandStep {
                     DeviceClass::Dispatcher(index) => DispatcherId(index),
                     _ => return None,
                 },
+                is_guest,
                 session: (header.generation, header.session),
                 reference_height: header.reference_height,
                 wait_us: Micros::from(header.value) * 1_000_000,

@@ -13,7 +13,7 @@ use super::yield_orders::YieldOrders;
 use super::{Context, MAX_LOGICAL_LEAD_MS, Promise, queries, serials};
 use vumara_authority::{
     BlockId, Command, CommandRefusal, CommandReply, Detection, MAX_PATH_LENGTH, Outcome,
-    Restriction, TrainId,
+    Restriction, RestrictionId, TrainId,
 };
 
 /// Everything that is known about the replicated state at each position.
@@ -94,6 +94,28 @@ impl<'a> CommandCheck<'a> {
         }
     }
 
+    /// Whether `train` has neither a block nor a ticket, or `None` if that is uncertain.
+    fn is_unregistered(&self, train: TrainId) -> Option<bool> {
+        let KnownState {
+            context, tickets, ..
+        } = self.known_state;
+        let mut layouts = context.header.iter_configurations(0).map(|it| it.1);
+        let is_empty = self.find_certain_path(train)?.is_empty();
+        if !is_empty || layouts.all(|layout| layout.borders().len() == 0) {
+            return Some(is_empty);
+        }
+        (tickets.has_ticket(train, self.read_point.position)).map(|has_ticket| !has_ticket)
+    }
+
+    /// Whether another dispatcher owns the restriction `id`, or `None` if that is uncertain.
+    fn is_foreign(&self, id: RestrictionId) -> Option<bool> {
+        (self
+            .known_state
+            .directives
+            .get_restriction(id, self.read_point.position))
+        .evaluate(|write| (write.value).is_some_and(|(owner, _)| owner != self.step.dispatcher))
+    }
+
     /// Lists the command's checks in order, each with whether it fails, or `None` if uncertain.
     fn list_checks(&self, tracker: &ProposalTracker<'_>) -> Vec<(CommandRefusal, Option<bool>)> {
         let KnownState {
@@ -116,6 +138,10 @@ impl<'a> CommandCheck<'a> {
                     tracker.is_quota_reached(self.step.dispatcher, position.height),
                 ),
             ],
+            Command::Lift { id } if self.step.is_guest => vec![
+                (CommandRefusal::NotAuthorized, self.is_foreign(*id)),
+                (CommandRefusal::UnknownRestriction, is_free(*id)),
+            ],
             Command::Lift { id } | Command::ShowRestriction { id } => {
                 vec![(CommandRefusal::UnknownRestriction, is_free(*id))]
             }
@@ -125,10 +151,7 @@ impl<'a> CommandCheck<'a> {
                         CommandRefusal::TrainRemoved,
                         directives.is_removed(*train, position),
                     ),
-                    (
-                        CommandRefusal::NotRegistered,
-                        self.find_certain_path(*train).map(|it| it.is_empty()),
-                    ),
+                    (CommandRefusal::NotRegistered, self.is_unregistered(*train)),
                 ];
                 checks.extend(blocks.iter().map(|&block| {
                     let may_be = |it: &[_]| {
@@ -243,14 +266,13 @@ impl<'a> CommandCheck<'a> {
     ) -> Vec<(CommandRefusal, Option<bool>)> {
         let (known_state, position) = (self.known_state, self.read_point.position);
         let is_removed = |it| known_state.directives.is_removed(it, position);
-        let is_unregistered = |it| self.find_certain_path(it).map(|path| path.is_empty());
         let is_invalid = |it| match it == train {
             true => Some(true),
             false => known_state.holdings.is_held_by(it, block, position),
         };
         let named = || [train].into_iter().chain(leader);
         (named().map(|it| (CommandRefusal::TrainRemoved, is_removed(it))))
-            .chain(named().map(|it| (CommandRefusal::NotRegistered, is_unregistered(it))))
+            .chain(named().map(|it| (CommandRefusal::NotRegistered, self.is_unregistered(it))))
             .chain(leader.map(|it| (CommandRefusal::InvalidLeader, is_invalid(it))))
             .collect()
     }
@@ -304,17 +326,18 @@ impl<'a> CommandCheck<'a> {
     fn needs_confirmation(&self) -> Option<bool> {
         let header = self.known_state.context.header;
         let (roster, _) = header.get_configuration(self.read_point.position.height);
+        let initial_count = header.get_configuration(0).0.dispatcher_count;
+        let guest_count = header.guest_dispatchers.len() as u32;
         match &self.step.command {
-            Command::Lift { .. } if roster.dispatcher_count == 1 => Some(false),
-            Command::Lift { id } => (self
-                .known_state
-                .directives
-                .get_restriction(*id, self.read_point.position))
-            .evaluate(|write| {
-                write
-                    .value
-                    .is_some_and(|(owner, _)| owner != self.step.dispatcher)
-            }),
+            Command::Lift { .. } if self.step.is_guest => Some(false),
+            Command::Lift { .. } if roster.dispatcher_count == guest_count + 1 => Some(false),
+            // The history does not say which of the dispatchers that changes have added are guests.
+            Command::Lift { id }
+                if initial_count <= guest_count + 1 && initial_count < roster.dispatcher_count =>
+            {
+                self.is_foreign(*id).filter(|is_foreign| !is_foreign)
+            }
+            Command::Lift { id } => self.is_foreign(*id),
             Command::PermitOnSight { .. }
             | Command::PermitPassage { .. }
             | Command::BeginRemoval { .. }

@@ -5,7 +5,7 @@ use super::directives::Effect;
 use super::passage_candidates::PassageCandidates;
 use super::queue::BlockRequest;
 use super::replies::{ReplyCheck, is_same_link};
-use super::sensors::{Claim, Observation};
+use super::sensors::{Claim, Observation, ReadPoint};
 use super::{Promise, Statistics, paths};
 use vumara_authority::{
     AuthorityEnd, BlockId, Detection, Obstacle, Outcome, Request, RequestRefusal, RestrictionId,
@@ -155,14 +155,22 @@ impl ReplyCheck<'_> {
         statistics: &mut Statistics,
     ) {
         let (known_state, read_point, block) = (self.known_state, &self.read_point, blocks[index]);
-        let may_be_rival = self.may_be_rival(holder, block, paths::get_path(request)[index]);
-        if !may_be_rival && let Request::Move { marks, .. } = *request {
-            if self.has_yield_order(block, Some(holder)) != Some(false) {
+        // Only the end of a claim tells the queue from the other causes.
+        let is_queued = paths::is_queueing(request).then_some(matches!(
+            self.reply.outcome,
+            Outcome::Accepted(AuthorityEnd::Queued { .. })
+        ));
+        let may_be_rival = is_queued != Some(true)
+            && self.may_be_rival(holder, block, paths::get_path(request)[index]);
+        if !may_be_rival && let Some(marks) = request.get_marks() {
+            if is_queued != Some(true) && self.has_yield_order(block, Some(holder)) != Some(false) {
                 return self.check_first_obstacles_absent(blocks, index);
             }
             let block_request = self.build_block_request(blocks, marks, index);
-            if known_state.may_be_queued(block_request, holder, read_point.position)
-                && (index..blocks.len()).any(|it| paths::is_marked(marks, it))
+            if is_queued != Some(false)
+                && (known_state.may_be_queued(block_request, holder, read_point.position)
+                    || is_queued.is_some() && known_state.tickets.is_unknown)
+                && paths::find_mark(request, index).is_some()
             {
                 self.check_first_obstacles_absent(blocks, index);
                 statistics.queued_block_count += 1;
@@ -170,6 +178,10 @@ impl ReplyCheck<'_> {
                 let may_pass = self.get_passage(block, None).exists != Some(false);
                 return self.check_extensible(index, block, may_pass);
             }
+        }
+        if is_queued == Some(true) {
+            let reason = format!("block={} is not queued for train={}", block.0, holder.0);
+            return self.report_violation(Promise::Justification, reason);
         }
         if holder == self.train && !may_be_rival {
             let reason = format!("the train itself is said to obstruct block={}", block.0);
@@ -259,7 +271,8 @@ impl ReplyCheck<'_> {
         } = self;
         let (layout, path) = (&known_state.context.header.layout, paths::get_path(request));
         let obstacle_index =
-            paths::find_obstacle_index(layout, request, reply.outcome).unwrap_or(0);
+            paths::find_obstacle_index(layout, request, reply.outcome, reply.authority.len())
+                .unwrap_or(0);
         let blocks = &paths::list_blocks(layout, path);
         if let Some(block) = reply.find_recalled_block() {
             statistics.recall_count += 1;
@@ -267,23 +280,40 @@ impl ReplyCheck<'_> {
                 let reason = format!("no yield order explains the recall of block={}", block.0);
                 self.report_violation(Promise::Justification, reason);
             }
+            if obstacle_index == 0 {
+                let at_batch_time = ReadPoint {
+                    min_reference_height: 0,
+                    earliest_sent_us: 0,
+                    ..*read_point
+                };
+                known_state.check_detection(&at_batch_time, block, Detection::Clear);
+            }
             return;
         }
-        if let Request::Move { marks, .. } = *request {
+        if let Some(marks) = request.get_marks() {
             if retained_count < obstacle_index {
                 self.check_stop(&blocks[..self.step.min_retained_count], None);
             }
-            (blocks[..obstacle_index].iter().skip(1)).for_each(|it| self.check_no_yield_order(*it));
-            for index in retained_count..reply.authority.len() {
+            (blocks[..obstacle_index].iter().skip(retained_count.min(1)))
+                .for_each(|it| self.check_no_yield_order(*it));
+            let unqueued_end = match reply.outcome {
+                Outcome::Accepted(AuthorityEnd::Ready | AuthorityEnd::Queued { .. }) => {
+                    obstacle_index
+                }
+                _ => reply.authority.len(),
+            };
+            for index in retained_count..unqueued_end {
                 known_state
                     .check_grant_order(read_point, self.build_block_request(blocks, marks, index));
             }
         }
-        for (index, &block) in blocks[..obstacle_index]
-            .iter()
-            .enumerate()
-            .skip(retained_count)
-        {
+        let free_end = match reply.outcome {
+            Outcome::Accepted(AuthorityEnd::Queued { .. }) => {
+                paths::find_mark(request, obstacle_index).map_or(obstacle_index, |index| index + 1)
+            }
+            _ => obstacle_index,
+        };
+        for (index, &block) in blocks[..free_end].iter().enumerate().skip(retained_count) {
             // The check of exclusion covers the holders of granted blocks.
             match index < reply.authority.len() {
                 true => statistics.granted_block_count += 1,
@@ -310,7 +340,18 @@ impl ReplyCheck<'_> {
             }
         }
         let obstacle = match reply.outcome {
-            Outcome::Accepted(AuthorityEnd::Obstructed { obstacle, .. }) => Some(obstacle),
+            Outcome::Accepted(
+                AuthorityEnd::Obstructed { obstacle, .. } | AuthorityEnd::Queued { obstacle, .. },
+            ) => Some(obstacle),
+            Outcome::Accepted(AuthorityEnd::Due { block, obstacle }) => {
+                if matches!(obstacle, Obstacle::Held { .. } | Obstacle::Occupied)
+                    && !known_state.may_be_overtaken(self.train, block, read_point.position)
+                {
+                    let reason = format!("no train that asked later has taken block={}", block.0);
+                    self.report_violation(Promise::Justification, reason);
+                }
+                Some(obstacle)
+            }
             Outcome::Refused(RequestRefusal::BlockHeld { holder, .. }) => {
                 Some(Obstacle::Held { holder })
             }

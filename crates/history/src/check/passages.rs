@@ -10,7 +10,7 @@ use super::passage_candidates::PassageCandidates;
 use super::position::{Position, Window};
 use super::register::Write;
 use super::trains::Train;
-use vumara_authority::{BlockId, Command, Outcome, RestrictionId, TrainId};
+use vumara_authority::{BlockId, Command, RestrictionId, TrainId};
 
 pub(super) struct Passages {
     /// The windows in which they may exist.
@@ -145,13 +145,9 @@ impl<'a> TrainHistory<'a> {
         train: &Train,
         commands: &'a [Write<PassageCommand<'a>>],
     ) -> Self {
-        let steps = train.steps.iter().filter(|step| step.is_deregistration());
-        let deregistrations = steps.filter_map(|step| match &step.reply {
-            Some(reply) => {
-                matches!(reply.outcome, Outcome::Accepted(_)).then_some((step.window, true))
-            }
-            None => Some((step.window, false)),
-        });
+        let deregistrations = (train.steps.iter())
+            .filter(|step| step.is_deregistration() != Some(false))
+            .map(|step| (step.window, step.is_deregistration().is_some()));
         Self {
             directives,
             holdings,

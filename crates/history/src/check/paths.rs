@@ -10,6 +10,33 @@ pub(super) fn get_path(request: &Request) -> &[SegmentId] {
     request.get_path()
 }
 
+/// Whether `request` is an `Enter`, a `Claim` or a `Wait`.
+pub(super) fn is_border_request(request: &Request) -> bool {
+    !matches!(request, Request::Register { .. } | Request::Move { .. })
+}
+
+/// Whether `request` queues for blocks without taking them.
+pub(super) fn is_queueing(request: &Request) -> bool {
+    matches!(request, Request::Claim { .. } | Request::Wait { .. })
+}
+
+fn is_entering(layout: &Layout, segment: SegmentId) -> bool {
+    layout.contains_segment(segment)
+        && (layout.boundary_border(layout.segment_entry(segment))).is_some()
+}
+
+/// Whether rule 29 lets `request` begin with a block that the train neither holds nor has run into.
+pub(super) fn starts_at_border(layout: &Layout, request: &Request) -> bool {
+    is_border_request(request)
+        && (get_path(request).first()).is_some_and(|it| is_entering(layout, *it))
+}
+
+/// The lowest marked index of `request` from `start` on.
+pub(super) fn find_mark(request: &Request, start: usize) -> Option<usize> {
+    let marks = request.get_marks()?;
+    (start..get_path(request).len().min(MAX_PATH_LENGTH)).find(|index| is_marked(marks, *index))
+}
+
 /// The index of the segment of `path` that is in `block`. `path` may have unknown segments.
 pub(super) fn find_block(layout: &Layout, path: &[SegmentId], block: BlockId) -> Option<usize> {
     let is_in_block =
@@ -37,7 +64,7 @@ pub(super) fn count_retained(
     match (is_registration, held.is_empty()) {
         _ if path.len() > MAX_PATH_LENGTH => return Err(RequestRefusal::PathTooLong),
         (true, false) => return Err(RequestRefusal::AlreadyRegistered),
-        (false, true) => return Err(RequestRefusal::NotRegistered),
+        (false, true) if !is_border_request(request) => return Err(RequestRefusal::NotRegistered),
         (true, true) if path.is_empty() => return Err(RequestRefusal::EmptyPath),
         _ => {}
     }
@@ -51,7 +78,14 @@ pub(super) fn count_retained(
     }) {
         return Err(RequestRefusal::UnknownSegment { index });
     }
-    let is_gap = |it: usize| layout.segment_exit(path[it - 1]) != layout.segment_entry(path[it]);
+    let is_return = |it: usize| {
+        !matches!(request, Request::Move { .. })
+            && is_entering(layout, layout.segment_reverse(path[it - 1]))
+            && is_entering(layout, path[it])
+    };
+    let is_gap = |it: usize| {
+        layout.segment_exit(path[it - 1]) != layout.segment_entry(path[it]) && !is_return(it)
+    };
     if let Some(index) = find_index(1, &is_gap) {
         return Err(RequestRefusal::Disconnected { index });
     }
@@ -64,7 +98,7 @@ pub(super) fn count_retained(
     }
     let find_held = |it: usize| find_block(layout, held, blocks[it]).map(|index| held[index]);
     let count = find_index(0, &|it| find_held(it).is_none()).map_or(path.len(), usize::from);
-    if count == 0 {
+    if count == 0 && !starts_at_border(layout, request) {
         return Err(RequestRefusal::FirstBlockNotHeld);
     }
     if let Some(index) = find_index(count, &|it| find_held(it).is_some()) {
@@ -79,19 +113,27 @@ pub(super) fn count_retained(
 }
 
 /// The index of the first segment of `request` that `outcome` does not claim to be free of obstacles.
-/// Returns `None` if `outcome` names a block outside the request.
+/// Returns `None` if `outcome` names a block outside the request. `held_count` is the reply's.
 pub(super) fn find_obstacle_index(
     layout: &Layout,
     request: &Request,
     outcome: Outcome,
+    held_count: usize,
 ) -> Option<usize> {
     match outcome {
-        Outcome::Accepted(AuthorityEnd::Obstructed { block, .. })
+        Outcome::Accepted(
+            AuthorityEnd::Obstructed { block, .. }
+            | AuthorityEnd::Due { block, .. }
+            | AuthorityEnd::Queued { block, .. },
+        )
         | Outcome::Refused(
             RequestRefusal::BlockHeld { block, .. }
             | RequestRefusal::BlockClosed { block, .. }
             | RequestRefusal::BlockNotOccupied { block },
         ) => find_block(layout, get_path(request), block),
+        Outcome::Accepted(_) if is_queueing(request) => {
+            Some(find_mark(request, held_count).map_or(held_count, |index| index + 1))
+        }
         Outcome::Accepted(_) => Some(get_path(request).len()),
         _ => Some(0),
     }
@@ -137,13 +179,16 @@ pub(super) fn check_transition(
         }
     };
     let path = get_path(request);
-    let obstacle_index = find_obstacle_index(layout, request, outcome).ok_or((
+    let obstacle_index = find_obstacle_index(layout, request, outcome, granted.len()).ok_or((
         Promise::Justification,
         "the named block is not in the request".into(),
     ))?;
     match (request, outcome) {
         (
-            Request::Move { .. },
+            Request::Move { .. }
+            | Request::Enter { .. }
+            | Request::Claim { .. }
+            | Request::Wait { .. },
             Outcome::Accepted(AuthorityEnd::Obstructed {
                 obstacle:
                     Obstacle::Held {
@@ -152,11 +197,44 @@ pub(super) fn check_transition(
                 ..
             }),
         ) => require(
-            granted == &path[..retained_count] && (1..retained_count).contains(&obstacle_index),
+            granted == &path[..retained_count]
+                && (usize::from(!starts_at_border(layout, request))..retained_count)
+                    .contains(&obstacle_index),
             Promise::Rules,
             "a recall must keep exactly the retained path, and name a block after its first",
         )?,
-        (Request::Move { marks, .. }, Outcome::Accepted(end)) => {
+        (Request::Claim { .. } | Request::Wait { .. }, Outcome::Accepted(end)) => {
+            require(
+                granted == &path[..retained_count],
+                Promise::Rules,
+                "a claim must keep exactly the retained path",
+            )?;
+            let is_end_named = match (find_mark(request, retained_count), end) {
+                (None, AuthorityEnd::PathEnd) => retained_count == path.len(),
+                (None, AuthorityEnd::Unmarked) => retained_count < path.len(),
+                (None, _) | (_, AuthorityEnd::PathEnd | AuthorityEnd::Unmarked) => false,
+                (Some(_), AuthorityEnd::Ready) => true,
+                (
+                    Some(_),
+                    AuthorityEnd::Due {
+                        obstacle: Obstacle::Closed { .. },
+                        ..
+                    },
+                ) => false,
+                (Some(_), AuthorityEnd::Queued { obstacle, .. })
+                    if !matches!(obstacle, Obstacle::Held { .. }) =>
+                {
+                    false
+                }
+                (Some(mark_index), _) => (retained_count..=mark_index).contains(&obstacle_index),
+            };
+            require(
+                is_end_named,
+                Promise::Justification,
+                "the outcome does not fit the blocks up to the next mark",
+            )?;
+        }
+        (Request::Move { marks, .. } | Request::Enter { marks, .. }, Outcome::Accepted(end)) => {
             let length = granted.len();
             let is_prefix = path.starts_with(granted) && length >= retained_count;
             require(

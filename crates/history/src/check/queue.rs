@@ -44,11 +44,12 @@ impl KnownState<'_> {
             .get_entries()
             .iter()
             .filter(|it| ticket.is_answered || **it == block);
-        entries.all(|&entry| {
-            self.is_restricted(ticket, entry, position) != Some(true)
-                && (self.holdings.iter_certain_holders(entry, position))
-                    .all(|holding| holding.window.from > ticket.issue.from)
-        })
+        !ticket.is_paused
+            && entries.all(|&entry| {
+                self.is_restricted(ticket, entry, position) != Some(true)
+                    && (self.holdings.iter_certain_holders(entry, position))
+                        .all(|holding| holding.window.from > ticket.issue.from)
+            })
     }
 
     /// Whether every entry of `ticket` is certainly available.
@@ -90,12 +91,13 @@ impl KnownState<'_> {
                 })
     }
 
-    /// Checks that the block of `request`, which was granted, was not certainly queued.
+    /// Checks that the block of `request`, which was granted or said to be ready, was not certainly queued.
     pub(super) fn check_grant_order(&self, read_point: &ReadPoint, request: BlockRequest) {
         let (tickets, position) = (&self.tickets, read_point.position);
         let is_overtaken = |ticket: &&Ticket| {
             ticket.train != request.train
                 && ticket.is_certain(position)
+                && !ticket.is_paused
                 && (request.has_ticket_rank == Some(false)
                     || (tickets.iter_of_train(request.train, position)).all(|own| ticket.is_certainly_older(own)))
                 // Without a predecessor or a holder, the waiting train has no dependencies.
@@ -114,6 +116,21 @@ impl KnownState<'_> {
             self.context
                 .report_violation(Promise::Rules, &read_point.subject, reason);
         }
+    }
+
+    /// Whether the holder of `block`, if it has one, may have taken it after `train` got its ticket.
+    pub(super) fn may_be_overtaken(
+        &self,
+        train: TrainId,
+        block: BlockId,
+        position: Position,
+    ) -> bool {
+        self.tickets.is_unknown
+            || self.tickets.iter_of_train(train, position).any(|ticket| {
+                ticket.get_entries().contains(&block)
+                    && (self.holdings.iter_certain_holders(block, position))
+                        .all(|holding| holding.window.from > ticket.issue.from)
+            })
     }
 
     /// Whether `details` may show the ticket of `train`.

@@ -8,8 +8,8 @@ use super::sensors::{Claim, Observation, ReadPoint};
 use super::trains::{Train, TrainStep};
 use super::{KnownState, Promise, Statistics};
 use vumara_authority::{
-    AuthorityEnd, BlockId, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, Outcome, RequestRefusal,
-    RestrictionId, SegmentId, TrainId, TrainReply,
+    BlockId, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, Outcome, RequestRefusal, RestrictionId,
+    SegmentId, TrainId, TrainReply,
 };
 
 impl KnownState<'_> {
@@ -415,7 +415,7 @@ pub(super) fn check_replies(known_state: &KnownState<'_>, train: &Train) -> Stat
     };
     for step in &train.steps {
         let Some(reply) = &step.reply else {
-            if step.is_deregistration() {
+            if step.is_deregistration().is_none() {
                 past.possible_deregistration = Some(step.window.to);
             }
             continue;
@@ -440,14 +440,14 @@ pub(super) fn check_replies(known_state: &KnownState<'_>, train: &Train) -> Stat
             check.check_new_blocks(request, retained_count, &mut statistics);
         }
         past.last_status = Some((position, reply.is_removed));
-        match reply.outcome {
-            Outcome::Refused(_) | Outcome::Accepted(AuthorityEnd::Obstructed { .. }) => {
-                statistics.obstructed_request_count += 1;
-            }
-            Outcome::Accepted(_) if step.is_deregistration() => {
-                past.certain_deregistration = Some(position)
-            }
-            _ => {}
+        if matches!(reply.outcome, Outcome::Refused(_)) || reply.outcome.get_obstruction().is_some()
+        {
+            statistics.obstructed_request_count += 1;
+        }
+        match step.is_deregistration() {
+            Some(true) => past.certain_deregistration = Some(position),
+            None => past.possible_deregistration = Some(position),
+            Some(false) => {}
         }
     }
     statistics

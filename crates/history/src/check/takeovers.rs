@@ -12,9 +12,7 @@ use super::steps::{STEP_MS, StepBounds};
 use super::trains::{Train, collect_path};
 use super::{Context, MAX_LOGICAL_LEAD_MS, paths};
 use std::collections::BTreeSet;
-use vumara_authority::{
-    AuthorityEnd, BlockId, Obstacle, Outcome, RequestRefusal, SegmentId, TrainId,
-};
+use vumara_authority::{BlockId, Obstacle, Outcome, RequestRefusal, SegmentId, TrainId};
 
 /// The train for which a block is withheld, and the segment that it held at the open.
 pub(super) type Withholder = (TrainId, SegmentId);
@@ -116,16 +114,14 @@ fn index_free_blocks(
             let (Some(request), Some(reply)) = (&step.request, &step.reply) else {
                 continue;
             };
-            let is_held = matches!(
-                reply.outcome,
-                Outcome::Refused(RequestRefusal::BlockHeld { .. })
-                    | Outcome::Accepted(AuthorityEnd::Obstructed {
-                        obstacle: Obstacle::Held { .. },
-                        ..
-                    })
-            );
-            let free_count = paths::find_obstacle_index(layout, request, reply.outcome)
-                .map_or(0, |index| index + usize::from(!is_held));
+            let names_free_block = match reply.outcome {
+                Outcome::Refused(refusal) => !matches!(refusal, RequestRefusal::BlockHeld { .. }),
+                outcome => (outcome.get_obstruction())
+                    .is_some_and(|it| !matches!(it.1, Obstacle::Held { .. })),
+            };
+            let free_count =
+                paths::find_obstacle_index(layout, request, reply.outcome, reply.authority.len())
+                    .map_or(0, |index| index + usize::from(names_free_block));
             let segments = paths::get_path(request).iter().take(free_count);
             intervals.extend(segments.skip(reply.authority.len()).map(|it| Interval {
                 key: layout.segment_block(*it).0,

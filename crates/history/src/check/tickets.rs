@@ -7,9 +7,7 @@ use super::steps::{STEP_MS, StepBounds};
 use super::trains::{Train, TrainStep};
 use super::{Context, MAX_LOGICAL_LEAD_MS, paths};
 use rayon::prelude::*;
-use vumara_authority::{
-    AuthorityEnd, BlockId, Layout, Obstacle, Outcome, Request, TICKET_LIFETIME_MS, TrainId,
-};
+use vumara_authority::{BlockId, Layout, Obstacle, Request, TICKET_LIFETIME_MS, TrainId};
 
 /// The ticket that one request may have left.
 pub(super) struct Ticket {
@@ -19,6 +17,8 @@ pub(super) struct Ticket {
     held_count: usize,
     /// Without an answer, the entries may be any run of [`Self::get_entries`].
     pub is_answered: bool,
+    /// It was left by a `Wait`, so it delays nobody.
+    pub is_paused: bool,
     /// The positions at which its number may have been issued.
     pub issue: Window,
     certain_until: Position,
@@ -44,18 +44,19 @@ impl Ticket {
 
 /// Returns the blocks of the `Move` of `step` up to its last entry, and how many precede the first.
 fn find_entries(layout: &Layout, step: &TrainStep) -> Option<(Vec<BlockId>, usize)> {
-    let Some(request @ Request::Move { path, marks }) = &step.request else {
-        return None;
-    };
+    let request = (step.request.as_ref()).filter(|_| step.may_be_accepted_move())?;
+    let path = request.get_path();
     let (held_count, length) = match &step.reply {
-        None => (1, path.len()),
+        None => (usize::from(!paths::is_border_request(request)), path.len()),
         Some(reply) => {
             step.retained_count
                 .filter(|_| reply.find_recalled_block().is_none())?;
-            let obstacle_index = paths::find_obstacle_index(layout, request, reply.outcome)?;
-            let mark_index =
-                (obstacle_index..path.len()).find(|it| paths::is_marked(*marks, *it))?;
-            (reply.authority.len(), mark_index + 1)
+            let held_count = reply.authority.len();
+            let start = match paths::is_queueing(request) {
+                true => held_count,
+                false => paths::find_obstacle_index(layout, request, reply.outcome, held_count)?,
+            };
+            (held_count, paths::find_mark(request, start)? + 1)
         }
     };
     let is_valid = held_count < length && path.iter().all(|it| layout.contains_segment(*it));
@@ -104,20 +105,16 @@ impl TicketSearch<'_> {
         let mut tickets: Vec<Interval<Ticket>> = Vec::new();
         // The tickets from this index on may still exist.
         let mut open_index = 0;
-        for step in train.steps.iter().filter(|it| it.may_be_accepted_move()) {
+        for step in train.steps.iter().filter(|it| it.may_be_accepted()) {
             let Window { from, to } = step.window;
             let entries = find_entries(&self.context.header.layout, step);
             let length = step.reply.as_ref().map(|it| it.authority.len());
             let may_continue =
                 length.is_none() || entries.is_some() && length == step.retained_count;
             // The block may be clear at the batch time, which leaves the ticket as it is.
-            let is_unknown = matches!(
-                step.reply.as_ref().map(|it| it.outcome),
-                None | Some(Outcome::Accepted(AuthorityEnd::Obstructed {
-                    obstacle: Obstacle::Unknown,
-                    ..
-                }))
-            );
+            let is_unknown = (step.reply.as_ref()).is_none_or(|it| {
+                matches!(it.outcome.get_obstruction(), Some((_, Obstacle::Unknown)))
+            });
             let mut issue = step.window;
             if let Some(previous) = tickets[open_index..].last().filter(|_| may_continue) {
                 let previous = &previous.value;
@@ -157,6 +154,7 @@ impl TicketSearch<'_> {
                     blocks,
                     held_count,
                     is_answered: length.is_some(),
+                    is_paused: matches!(step.request, Some(Request::Wait { .. })),
                     issue,
                     certain_until: match is_unknown {
                         true => Position::START,
@@ -222,6 +220,15 @@ impl Tickets {
             .iter_overlapping(train.0, Window::at(position)))
         .filter(move |it| it.window.from < position)
         .map(|it| &it.value)
+    }
+
+    /// Whether the input at `position` finds `train` with a ticket, or `None` if that is uncertain.
+    pub fn has_ticket(&self, train: TrainId, position: Position) -> Option<bool> {
+        let tickets = || self.iter_of_train(train, position);
+        match tickets().any(|it| it.is_certain(position)) {
+            true => Some(true),
+            false => (!self.is_unknown && tickets().next().is_none()).then_some(false),
+        }
     }
 
     /// Iterates over the tickets with an entry in `block` that the input at `position` may find.

@@ -34,16 +34,30 @@ pub(super) struct TrainStep {
     pub retained_count: Option<usize>,
     /// How many it certainly held.
     pub min_retained_count: usize,
+    /// Whether the train held a block before an answered step, or `None` if that is uncertain.
+    was_registered: Option<bool>,
 }
 
 impl TrainStep {
-    pub fn may_be_accepted_move(&self) -> bool {
-        matches!(self.request, Some(Request::Move { .. }))
+    pub fn may_be_accepted(&self) -> bool {
+        self.request.is_some()
             && (self.reply.as_ref()).is_none_or(|it| matches!(it.outcome, Outcome::Accepted(_)))
     }
 
-    pub fn is_deregistration(&self) -> bool {
-        matches!(&self.request, Some(Request::Move { path, .. }) if path.is_empty())
+    /// A border request counts as a move.
+    pub fn may_be_accepted_move(&self) -> bool {
+        self.may_be_accepted() && !matches!(self.request, Some(Request::Register { .. }))
+    }
+
+    /// Whether the step deregistered the train, or `None` if that is uncertain.
+    pub fn is_deregistration(&self) -> Option<bool> {
+        match &self.request {
+            Some(request) if request.get_path().is_empty() && self.may_be_accepted_move() => {
+                let is_move = !paths::is_border_request(request);
+                (self.reply.as_ref()).and(is_move.then_some(true).or(self.was_registered))
+            }
+            _ => Some(false),
+        }
     }
 }
 
@@ -101,6 +115,7 @@ impl Train {
                 reply: reply.flatten(),
                 retained_count: None,
                 min_retained_count: 0,
+                was_registered: None,
             })
         });
         let mut steps = Vec::from_iter(steps);
@@ -193,7 +208,7 @@ impl<'a> PathTracker<'a> {
             Some(block)
                 .filter(|it| may_pass(*it) || !self.directives.is_closed_throughout(*it, window))
         });
-        let Request::Move { marks, .. } = request else {
+        let Some(marks) = request.get_marks() else {
             if open_blocks.all(|it| {
                 it.is_some_and(|it| may_pass(it) || self.sensors.may_be_occupied(it, window))
             }) {
@@ -201,6 +216,9 @@ impl<'a> PathTracker<'a> {
             }
             return;
         };
+        if paths::is_queueing(request) {
+            return results.push(path[..retained_count].to_vec());
+        }
         let may_be_granted = |block| {
             self.sensors
                 .may_be_clear(block, window, step.reference_height)
@@ -211,7 +229,7 @@ impl<'a> PathTracker<'a> {
             .take_while(|it| it.is_some_and(may_be_granted))
             .count();
         let lengths = (retained_count..=retained_count + free_count)
-            .filter(|length| *length == retained_count || paths::is_marked(*marks, length - 1));
+            .filter(|length| *length == retained_count || paths::is_marked(marks, length - 1));
         results.extend(lengths.map(|length| path[..length].to_vec()));
     }
 
@@ -250,19 +268,21 @@ impl<'a> PathTracker<'a> {
     ) -> Option<Position> {
         let layout = &self.context.header.layout;
         let omission = pending.iter().find(|step| {
-            matches!(&step.request, Some(Request::Move { path, .. })
-                if paths::find_block(layout, path, block).is_none())
+            step.may_be_accepted_move()
+                && (step.request.as_ref())
+                    .is_some_and(|it| paths::find_block(layout, it.get_path(), block).is_none())
         });
         let omission = omission.map(|step| step.window.from.max(self.position));
         let releases = omission.filter(|from| *from <= position).into_iter();
         releases.chain(self.find_optional_removal(position)).min()
     }
 
-    /// Checks the reply of `step` against every candidate path, and returns its retained counts.
+    /// Checks the reply of `step` against all `candidates`, and returns its retained counts.
     fn check_reply(
         &self,
         pending: &[TrainStep],
         step: &TrainStep,
+        candidates: Option<Vec<Vec<SegmentId>>>,
         outcome: Outcome,
         granted: &[SegmentId],
     ) -> Option<RangeInclusive<usize>> {
@@ -270,7 +290,6 @@ impl<'a> PathTracker<'a> {
         let layout = &self.context.header.layout;
         let (_, current_layout) = self.context.header.get_configuration(position.height);
         let request = step.request.as_ref();
-        let candidates = self.list_candidates(pending, position);
         let is_known = candidates.is_some();
         let candidates = candidates.or_else(|| match (request, outcome) {
             (Some(Request::Register { .. }), Outcome::Accepted(_)) => Some(vec![Vec::new()]),
@@ -284,14 +303,16 @@ impl<'a> PathTracker<'a> {
         if let (Some(&min_count), Some(&max_count)) = (counts.iter().min(), counts.iter().max()) {
             let min_count = if is_known {
                 min_count?
+            } else if request.is_some_and(|it| paths::starts_at_border(current_layout, it)) {
+                0
             } else {
                 min_count?.min(1)
             };
             return Some(min_count..=max_count?);
         }
         let is_lost = |block: BlockId| {
-            let is_kept = match (request, outcome) {
-                (Some(request @ Request::Move { .. }), Outcome::Accepted(_)) => {
+            let is_kept = match request {
+                Some(request) if step.may_be_accepted_move() => {
                     paths::find_block(layout, paths::get_path(request), block).is_some()
                 }
                 _ => true,
@@ -400,8 +421,15 @@ impl<'a> PathTracker<'a> {
             let Some(reply) = &step.reply else { continue };
             let (position, granted) = (step.window.from, collect_path(reply));
             self.apply_removals(pending, position);
-            let retained_counts = self.check_reply(pending, step, reply.outcome, &granted);
+            let candidates = self.list_candidates(pending, position);
+            let was_registered = candidates.as_ref().and_then(|paths| {
+                let is_empty = paths[0].is_empty();
+                (paths.iter().all(|path| path.is_empty() == is_empty)).then_some(!is_empty)
+            });
+            let retained_counts =
+                self.check_reply(pending, step, candidates, reply.outcome, &granted);
             self.record_path(pending, position, granted);
+            steps[index].was_registered = was_registered;
             if let Some(counts) = retained_counts {
                 steps[index].min_retained_count = *counts.start();
                 steps[index].retained_count = Some(*counts.end());

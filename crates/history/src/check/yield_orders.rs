@@ -16,16 +16,25 @@ pub(super) struct YieldOrders {
     is_unknown: bool,
 }
 
-/// Whether `step` of `train` deletes `order`, if it is executed while that exists.
-fn may_delete(layout: &Layout, order: &YieldOrder, train: TrainId, step: &TrainStep) -> bool {
+/// Whether `step` of `train` deletes `order` if it finds it, or `None` if that is uncertain.
+fn is_deletion(
+    layout: &Layout,
+    order: &YieldOrder,
+    train: TrainId,
+    step: &TrainStep,
+) -> Option<bool> {
     let find_index = |path: &[_]| paths::find_block(layout, path, order.block);
     let path = step.request.as_ref().map_or(&[][..], paths::get_path);
-    if train == order.train || step.is_deregistration() {
-        return step.may_be_accepted_move() && (path.is_empty() || find_index(path) == Some(0));
-    }
     match &step.reply {
-        Some(reply) => find_index(&collect_path(reply)).is_some(),
-        None => find_index(path).is_some(),
+        _ if step.is_deregistration() != Some(false) => step.is_deregistration(),
+        Some(reply) if train != order.train => Some(find_index(&collect_path(reply)).is_some()),
+        None if train != order.train => find_index(path).is_none().then_some(false),
+        _ if !step.may_be_accepted_move() || find_index(path) != Some(0) => Some(false),
+        Some(reply) if reply.find_recalled_block() == Some(order.block) => Some(false),
+        // A border request can name the block first without holding it.
+        Some(_) if step.retained_count == Some(0) => Some(false),
+        Some(_) => (step.min_retained_count > 0).then_some(true),
+        None => None,
     }
 }
 
@@ -127,8 +136,10 @@ impl YieldOrders {
                 for step in &steps[steps.partition_point(|it| it.window.to < window.from)..] {
                     if step.window.from > ends.possible {
                         break;
-                    } else if may_delete(&header.layout, &order, named, step) {
-                        ends.apply_event(window, step.window, step.reply.is_some());
+                    }
+                    let deletes = is_deletion(&header.layout, &order, named, step);
+                    if deletes != Some(false) {
+                        ends.apply_event(window, step.window, deletes.is_some());
                     }
                 }
             }

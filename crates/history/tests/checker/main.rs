@@ -1,5 +1,6 @@
 //! Tests of the checker, on histories that the real state machine produces.
 
+mod areas;
 mod changed_cluster;
 mod degraded_working;
 mod logical_time;

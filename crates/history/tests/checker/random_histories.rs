@@ -71,6 +71,35 @@ fn correct_histories_with_lost_answers_and_superseded_inputs_pass() {
 }
 
 #[test]
+fn correct_histories_of_an_area_pass() {
+    let collect_decisions = |seed: u64| {
+        let mut workload = Workload::in_area(seed, [0.0, 0.02, 0.1, 0.3, 0.7][seed as usize % 5]);
+        workload.run_batches(BATCH_COUNT / 3);
+        match seed % 4 {
+            0 => workload.restart_recording(),
+            1 => _ = workload.change_parameters(),
+            _ => {}
+        }
+        workload.run_batches(BATCH_COUNT);
+        assert_no_violation(&workload.service, seed);
+        Vec::from_iter(iter_decisions(&workload.service).filter(|_| seed < 100))
+    };
+    let decisions: BTreeSet<_> = iter_seeds().flat_map_iter(collect_decisions).collect();
+    for case in [
+        "Ready",
+        "Due {",
+        "Queued {",
+        "NotAuthorized",
+        "TrainId(4294967295)",
+    ] {
+        assert!(
+            decisions.iter().any(|it| it.contains(case)),
+            "no reply has case={case}"
+        );
+    }
+}
+
+#[test]
 fn correct_histories_with_a_change_of_the_parameters_pass() {
     let run_seed = |&seed: &u64| {
         let mut workload = create_lossy_workload(seed);
@@ -163,9 +192,9 @@ fn is_mutation_detected(workload: &mut Workload) -> bool {
     is_detected
 }
 
-fn compute_detection_rate(loss_probability: f64) -> f64 {
+fn compute_detection_rate(create_workload: fn(u64, f64) -> Workload, loss_probability: f64) -> f64 {
     let results: Vec<bool> = (iter_seeds().flat_map_iter(|seed| {
-        let mut workload = Workload::new(seed, loss_probability);
+        let mut workload = create_workload(seed, loss_probability);
         workload.run_batches(BATCH_COUNT / 2);
         (0..10).map(move |_| is_mutation_detected(&mut workload))
     }))
@@ -180,10 +209,15 @@ fn compute_detection_rate(loss_probability: f64) -> f64 {
 
 #[test]
 fn every_altered_reply_to_a_train_is_detected_if_no_answer_is_lost() {
-    assert_eq!(compute_detection_rate(0.0), 1.0);
+    assert_eq!(compute_detection_rate(Workload::new, 0.0), 1.0);
 }
 
 #[test]
 fn most_altered_replies_to_trains_are_detected_if_a_tenth_of_the_answers_are_lost() {
-    assert!(compute_detection_rate(0.1) > 0.9);
+    assert!(compute_detection_rate(Workload::new, 0.1) > 0.9);
+}
+
+#[test]
+fn nearly_every_altered_reply_in_an_area_is_detected_if_no_answer_is_lost() {
+    assert!(compute_detection_rate(Workload::in_area, 0.0) > 0.98);
 }

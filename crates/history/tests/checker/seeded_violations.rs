@@ -13,8 +13,18 @@ use vumara_protocol::{AnswerCertificate, InputHeader, InputKind};
 /// message that contains `expected`, in one pass as in many.
 #[track_caller]
 pub fn assert_detected(promise: Promise, expected: &str, scenario: impl Fn(&mut Script)) {
+    assert_detected_from(Script::new, promise, expected, scenario);
+}
+
+/// Like [`assert_detected`], with the script that `create_script` returns for `is_faulty`.
+pub fn assert_detected_from(
+    create_script: fn(bool) -> Script,
+    promise: Promise,
+    expected: &str,
+    scenario: impl Fn(&mut Script),
+) {
     let [correct, faulty] = [false, true].map(|is_faulty| {
-        let mut script = Script::new(is_faulty);
+        let mut script = create_script(is_faulty);
         scenario(&mut script);
         let violations = script.service.check_history().violations;
         script.service.options.max_pass_bytes = 1;

@@ -1,7 +1,7 @@
 //! One state machine that stands for a whole cluster, and the log of its clients.
 
 use std::sync::Arc;
-use vumara_authority::{Configuration, Encoding, Layout, Parameters};
+use vumara_authority::{Configuration, DispatcherId, Encoding, Layout, Parameters};
 use vumara_change::{Amendment, Change, ClusterCommand, Link};
 use vumara_execution::{Implementation, StateMachine, create_genesis};
 use vumara_history::{CheckOptions, CheckReport, Header, History, Recorder, check_history};
@@ -79,12 +79,14 @@ pub struct Service {
 
 impl Service {
     pub fn new(layout: Layout, parameters: Parameters, train_count: u32, seed: u64) -> Self {
+        let is_area = layout.borders().len() > 0;
         let configuration = Configuration {
+            // An area has a neighbour, whose dispatcher is the last.
+            guest_dispatchers: Vec::from_iter(is_area.then_some(DispatcherId(2))),
             layout: Arc::new(layout),
             parameters,
             train_count,
             dispatcher_count: 3,
-            guest_dispatchers: Vec::new(),
         };
         let mut implementations = Implementation::list_all();
         let implementation = implementations.remove(seed as usize % implementations.len());
@@ -102,6 +104,7 @@ impl Service {
             },
             parameters,
             layout: configuration.layout.clone(),
+            guest_dispatchers: configuration.guest_dispatchers.clone(),
             starts_at_genesis: true,
             unrecorded_devices: Vec::new(),
             changes: Vec::new(),

@@ -8,6 +8,7 @@ use vumara_authority::{
     BlockId, Command, Device, DispatcherId, Encoding, Layout, Parameters, Request, Restriction,
     RestrictionId, SegmentId, TrainId,
 };
+use vumara_layout::{Border, LayoutChange};
 use vumara_protocol::{DeviceClass, DeviceId, Input, InputHeader, InputKind};
 
 const TRAIN_COUNT: u32 = 4;
@@ -31,6 +32,33 @@ fn create_layout() -> Layout {
     Layout::from_links(blocks).unwrap()
 }
 
+/// Three separate lines between borders, one of them with a junction and a buffer stop.
+fn create_area_layout() -> Layout {
+    let blocks: &[&[(u32, u32)]] = &[
+        &[(0, 1)],
+        &[(1, 2), (1, 3)],
+        &[(2, 4)],
+        &[(3, 5)],
+        &[(6, 7)],
+        &[(7, 8)],
+        &[(8, 9)],
+        &[(10, 11)],
+    ];
+    add_borders(&Layout::from_links(blocks).unwrap(), &[0, 4, 6, 9, 10, 11])
+}
+
+pub fn add_borders(layout: &Layout, boundary_numbers: &[u32]) -> Layout {
+    let create_border = |&number: &u32| {
+        let (name, cluster_id) = (format!("border {number}"), [1; 16]);
+        (number, Some(Border { name, cluster_id }))
+    };
+    let change = LayoutChange {
+        borders: boundary_numbers.iter().map(create_border).collect(),
+        ..LayoutChange::default()
+    };
+    layout.apply_changes([&change]).unwrap()
+}
+
 pub struct Workload {
     pub service: Service,
     pub random: ChaCha8Rng,
@@ -40,10 +68,21 @@ pub struct Workload {
     pending_inputs: Vec<Input>,
     pending_answers: Vec<Entry>,
     last_command: Command,
+    /// By train: the path and the marks of its last border request.
+    last_paths: [(Vec<SegmentId>, u64); TRAIN_COUNT as usize],
 }
 
 impl Workload {
     pub fn new(seed: u64, loss_probability: f64) -> Self {
+        Self::with_layout(seed, loss_probability, create_layout())
+    }
+
+    /// Its trains also send border requests, and one dispatcher is a guest.
+    pub fn in_area(seed: u64, loss_probability: f64) -> Self {
+        Self::with_layout(seed, loss_probability, create_area_layout())
+    }
+
+    fn with_layout(seed: u64, loss_probability: f64, layout: Layout) -> Self {
         let parameters = Parameters {
             report_interval_ms: 200,
             report_max_age_ms: 4_000,
@@ -55,7 +94,7 @@ impl Workload {
             max_proposals_per_dispatcher: 2,
             ..Parameters::default()
         };
-        let mut service = Service::new(create_layout(), parameters, TRAIN_COUNT, seed);
+        let mut service = Service::new(layout, parameters, TRAIN_COUNT, seed);
         service.options.deadline_us = None;
         Self {
             service,
@@ -64,6 +103,7 @@ impl Workload {
             sequence: 0,
             pending_inputs: Vec::new(),
             pending_answers: Vec::new(),
+            last_paths: Default::default(),
             last_command: Command::Lift {
                 id: RestrictionId(0),
             },
@@ -141,6 +181,48 @@ impl Workload {
         match held.is_empty() != self.random.random_bool(0.03) {
             true => Request::Register { path },
             false => Request::Move { path, marks },
+        }
+    }
+
+    /// Often repeats the last path, so that tickets last, and may return to the area at any border.
+    fn create_border_request(&mut self, train: usize, held: &[SegmentId]) -> Request {
+        let layout = self.service.header.layout.clone();
+        let is_entering =
+            |it: &SegmentId| layout.boundary_border(layout.segment_entry(*it)).is_some();
+        let request = self.create_request(held);
+        let mut path = request.get_path().to_vec();
+        match self.random.random_range(0..10) {
+            0 | 1 => return request,
+            2..6 => {
+                if held.is_empty() && !path.is_empty() || self.random.random_bool(0.1) {
+                    path = Vec::from_iter(
+                        layout
+                            .segments()
+                            .filter(is_entering)
+                            .choose(&mut self.random),
+                    );
+                }
+                while let Some(&last) = path.last().filter(|it| layout.contains_segment(**it))
+                    && self.random.random_bool(0.5)
+                {
+                    let next = layout.successors(last).choose(&mut self.random);
+                    path.extend(next.or_else(|| {
+                        layout
+                            .segments()
+                            .filter(is_entering)
+                            .choose(&mut self.random)
+                    }));
+                }
+                self.last_paths[train] = (path, self.random.random());
+            }
+            _ => {}
+        }
+        let (path, marks) = self.last_paths[train].clone();
+        match self.random.random_range(0..12) {
+            0..4 => Request::Enter { path, marks },
+            4..9 => Request::Claim { path, marks },
+            9 | 10 => Request::Wait { path, marks },
+            _ => Request::Register { path },
         }
     }
 
@@ -312,7 +394,12 @@ impl Workload {
             }
             DeviceClass::Train(index) => {
                 header.kind = InputKind::Request;
-                payload = self.create_request(&held_paths[index as usize]).encode();
+                let held = &held_paths[index as usize];
+                let border_count = self.service.header.layout.borders().len();
+                payload = match border_count {
+                    0 => self.create_request(held).encode(),
+                    _ => self.create_border_request(index as usize, held).encode(),
+                };
             }
             DeviceClass::Dispatcher(_) => {
                 header.kind = InputKind::Command;
