@@ -195,10 +195,14 @@ def send_move(client, train, path):
 @with_long_lifetimes
 def test_shows_the_queue_for_a_block(cluster, page):
     selection = page.locator("#selection")
-    with cluster.connect_client() as client, cluster.connect_client() as idle_client:
-        dispatcher = impose_restrictions(client, [commands.Closure((1,))])
+    with (
+        cluster.connect_client() as client,
+        cluster.connect_client() as idle_client,
+        cluster.connect_client() as console,
+    ):
+        dispatcher = impose_restrictions(console, [commands.Closure((1,))])
         trains, _ = register_trains(client, [0, 5])
-        # A client that is polled would follow the notification of the lift, and take the block.
+        # A train whose client is polled would repeat its request after each command.
         trains[1] = idle_client.add_train(1)
         report_states(client, {1: client.add_sensor(1)}, {1: SensorState.CLEAR})
 
@@ -206,9 +210,9 @@ def test_shows_the_queue_for_a_block(cluster, page):
             """Renews the tickets, which last 8 s. Only train 0 asks while the block is open."""
             send_move(client, trains[0], [0])
             send_move(idle_client, trains[1], [5, 3])
-            client.execute_command(dispatcher, commands.Lift(0), TIMEOUT_S)
+            console.execute_command(dispatcher, commands.Lift(0), TIMEOUT_S)
             send_move(client, trains[0], [0, 2])
-            client.execute_command(
+            console.execute_command(
                 dispatcher, commands.Impose(0, commands.Closure((1,))), TIMEOUT_S
             )
             with contextlib.suppress(AssertionError):
