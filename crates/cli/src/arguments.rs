@@ -1,9 +1,9 @@
 //! Arguments that several subcommands share.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, anyhow};
-use vumara_config::ClusterConfig;
+use anyhow::{Result, anyhow, bail};
+use vumara_config::{ClusterConfig, ClusterDirectory, NetworkConfig, NetworkDirectory};
 use vumara_protocol::ReplicaId;
 
 /// Where `init` and `dev` create a cluster, and where other subcommands look for one.
@@ -18,11 +18,38 @@ pub struct ClusterArgument {
 
 impl ClusterArgument {
     pub fn load_config(&self) -> Result<ClusterConfig> {
-        Ok(ClusterConfig::load(&self.cluster)?)
+        Ok(ClusterConfig::load(self.get_cluster_path()?)?)
     }
 
     pub fn load_initial_config(&self) -> Result<ClusterConfig> {
-        Ok(ClusterConfig::load_initial(&self.cluster)?)
+        Ok(ClusterConfig::load_initial(self.get_cluster_path()?)?)
+    }
+
+    /// Returns the network that the argument names instead of a cluster, if it does.
+    pub fn load_network_config(&self) -> Result<Option<NetworkConfig>> {
+        let is_network = self.cluster.ends_with(NetworkDirectory::NETWORK_FILE)
+            || (NetworkDirectory(self.cluster.clone())
+                .get_network_file()
+                .exists()
+                && !self.cluster.join(ClusterDirectory::CLUSTER_FILE).exists());
+        Ok((is_network.then(|| NetworkConfig::load(&self.cluster))).transpose()?)
+    }
+
+    fn get_cluster_path(&self) -> Result<&Path> {
+        if let Some(network) = self.load_network_config()? {
+            let paths = Vec::from_iter(
+                network
+                    .clusters
+                    .iter()
+                    .map(|it| it.path.display().to_string()),
+            );
+            bail!(
+                "--cluster {} is a network, but this command needs one area: {}",
+                self.cluster.display(),
+                paths.join(", ")
+            );
+        }
+        Ok(&self.cluster)
     }
 }
 

@@ -9,8 +9,10 @@ mod tests;
 mod violation;
 mod withholdings;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
+
+use foldhash::HashMap;
 
 use passages::PassageTable;
 pub use violation::Violation;
@@ -86,7 +88,7 @@ impl SafetyMonitor {
                 .collect(),
             releases_pruned_at_ms: snapshot.batch_time_ms,
             closures: BTreeMap::new(),
-            closure_counts: HashMap::new(),
+            closure_counts: HashMap::default(),
             passages: PassageTable::default(),
             withholdings: snapshot
                 .withholdings

@@ -218,3 +218,15 @@ fn traffic_resumes_after_restarts_and_outages() {
         sum_traffic(3, has_chains, true);
     }
 }
+
+/// A known issue: see "When a part claims" in `journal/crossing.md`.
+#[test]
+#[should_panic(expected = "seed=144")]
+fn train_whose_stretch_returns_to_an_area_does_not_starve() {
+    let options = Options {
+        area_count: 3,
+        has_chains: true,
+        has_faults: false,
+    };
+    run_traffic(144, options);
+}

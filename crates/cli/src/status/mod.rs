@@ -1,5 +1,7 @@
 //! `vumara status`
 
+mod network;
+
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -35,24 +37,15 @@ pub struct Arguments {
 
 /// Fails, after printing, if the fault margin is negative.
 pub fn run(arguments: Arguments) -> Result<()> {
-    let mut config = arguments.cluster.load_config()?;
     if let Some(path) = &arguments.verify_proof {
-        return verify_proof(&config, path)
+        return verify_proof(&arguments.cluster.load_config()?, path)
             .with_context(|| format!("{} is not a valid proof", path.display()));
     }
     let timeout = Duration::from_millis(arguments.timeout_ms);
-    let mut summary = ClusterSummary::fetch(&config, timeout, None);
-    if follow_links(&mut config, &summary) {
-        summary = ClusterSummary::fetch(&config, timeout, None);
+    if let Some(network) = arguments.cluster.load_network_config()? {
+        return network::run(network, timeout, arguments.json);
     }
-    if summary
-        .replicas
-        .iter()
-        .any(|replica| replica.outvoted_count > 0)
-    {
-        std::thread::sleep(SAMPLE_INTERVAL);
-        summary = ClusterSummary::fetch(&config, timeout, Some(&summary));
-    }
+    let summary = fetch_summary(arguments.cluster.load_config()?, timeout);
     let mut output = io::stdout().lock();
     if arguments.json {
         writeln!(output, "{}", serde_json::to_string_pretty(&summary)?)?;
@@ -68,6 +61,18 @@ pub fn run(arguments: Arguments) -> Result<()> {
         summary.fault_margin
     );
     Ok(())
+}
+
+fn fetch_summary(mut config: ClusterConfig, timeout: Duration) -> ClusterSummary {
+    let mut summary = ClusterSummary::fetch(&config, timeout, None);
+    if follow_links(&mut config, &summary) {
+        summary = ClusterSummary::fetch(&config, timeout, None);
+    }
+    if (summary.replicas.iter()).any(|replica| replica.outvoted_count > 0) {
+        std::thread::sleep(SAMPLE_INTERVAL);
+        summary = ClusterSummary::fetch(&config, timeout, Some(&summary));
+    }
+    summary
 }
 
 /// Fetches the links of each replica that reports a newer configuration than `config`, which may
