@@ -208,3 +208,38 @@ def test_slow_poll_loop_does_not_lengthen_the_round_trip(network):
     network.advance_clock(900)
     network.configure_replicas(is_dropping=False)
     network.run_until(lambda: dispatcher.reply, 100)
+
+
+@pytest.mark.parametrize("is_idle", [False, True])
+def test_probe_is_resent_on_a_new_connection_until_it_is_answered(network, is_idle):
+    def count_copies_after_reconnection():
+        network.client._connections[6].close()
+        network.run_for(100)
+        return len(network.list_arrival_times_ms(6, probe))
+
+    dispatcher = start_dispatcher(network)
+    network.configure_replicas(range(2, 7), is_dropping=True)
+    if not is_idle:
+        dispatcher.send_command(commands.Lift(1))
+    network.run_until(lambda: dispatcher.awaited_input, 3_000)
+    probe = dispatcher.awaited_input.input
+    network.run_for(20)
+    network.configure_replicas(is_dropping=False)
+    assert count_copies_after_reconnection() == 2
+    assert dispatcher.awaited_input is None or dispatcher.awaited_input.input != probe
+    assert count_copies_after_reconnection() == 2
+
+
+def test_input_is_not_resent_while_the_queues_grow_and_is_resent_once_they_have_drained(network):
+    def lengthen_queues():
+        elapsed_ms = network.clock() - start_ms
+        network.configure_replicas(one_way_ms=5 + elapsed_ms // 2)
+
+    dispatcher, start_ms = start_dispatcher(network), network.clock()
+    network.configure_replicas(is_dropping=True)
+    dispatcher.send_command(QUERY)
+    sent = dispatcher.pending.input
+    network.run_for(20_000, lengthen_queues)
+    assert len(network.list_arrival_times_ms(6, sent)) <= 3
+    network.configure_replicas(is_dropping=False, one_way_ms=5)
+    network.run_until(lambda: dispatcher.reply, 1_000)
