@@ -88,7 +88,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                 measure_time(&packed, count, |set| set.unpack(set_length)),
                 encoded.iter().map(|set| set.bytes.len()).sum::<usize>() as f64 / count as f64,
                 measure_time(&sets, count, |set| EncodedInputs::from(set)),
-                measure_time(&encoded, count, |set| set.decode_list(drop)),
+                measure_time(&encoded, count, |set| set.decode_list(|_| ())),
             );
         }
     }
