@@ -3,14 +3,12 @@
 //! That order is nearly the same on every replica, so a time names the same inputs on all of them.
 //! A slot keeps its position when a newer report replaces its input, so an overload is shared evenly.
 
-use super::slot_set::SlotSet;
 use crate::Micros;
 use std::collections::VecDeque;
 
 #[derive(Debug, Default)]
 pub(super) struct ArrivalQueue {
     slots: VecDeque<u32>,
-    members: SlotSet,
     /// `(time, slot_count)` of consecutive runs of `slots`, each of which arrived at once.
     runs: VecDeque<(Micros, usize)>,
     /// The slots at the end that are in no run yet.
@@ -18,29 +16,22 @@ pub(super) struct ArrivalQueue {
 }
 
 impl ArrivalQueue {
-    pub(super) fn grow_to(&mut self, slot_count: usize) {
-        self.members.grow_to(slot_count);
-    }
-
     pub(super) fn clear(&mut self) {
         self.slots.clear();
-        self.members.clear();
         self.runs.clear();
         self.undated_count = 0;
     }
 
     #[inline]
-    pub(super) fn prefetch_slot(&self, slot: usize) {
-        self.members.prefetch_slot(slot);
+    pub(super) fn get_slot(&self, index: usize) -> Option<usize> {
+        self.slots.get(index).map(|slot| *slot as usize)
     }
 
-    /// Appends `slot`, unless it is queued already.
+    /// Appends `slot`, which is not queued yet.
     #[inline]
     pub(super) fn push_slot(&mut self, slot: usize) {
-        if self.members.insert(slot) {
-            self.slots.push_back(slot as u32);
-            self.undated_count += 1;
-        }
+        self.slots.push_back(slot as u32);
+        self.undated_count += 1;
     }
 
     /// Records that the slots since the last call arrived at `now`.
@@ -70,7 +61,6 @@ impl ArrivalQueue {
             self.runs.pop_front();
         }
         let slot = self.slots.pop_front()? as usize;
-        self.members.remove(slot);
         Some((time, slot))
     }
 }

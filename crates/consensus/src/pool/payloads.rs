@@ -1,18 +1,22 @@
 //! The payloads of the pool's open inputs.
 
+use smallvec::SmallVec;
 use std::num::NonZeroU32;
+use vumara_protocol::prefetch::prefetch_item;
 
-/// A larger buffer, which only a command needs, is freed with its payload.
-const MAX_RETAINED_BYTES: usize = 512;
+/// A typical request fits, and its buffer then takes two cache lines and no allocation.
+const INLINE_BYTES: usize = 120;
+/// How many insertions ahead a free buffer is prefetched.
+const INSERTION_PREFETCH_DISTANCE: usize = 4;
 
 /// Names a payload until it is removed.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct PayloadId(NonZeroU32);
 
-/// Reuses the buffer that was freed last, which is still in a cache.
+/// Reuses the buffer that was freed last, which is the likeliest to be in a cache.
 #[derive(Debug, Default)]
 pub(super) struct Payloads {
-    buffers: Vec<Vec<u8>>,
+    buffers: Vec<SmallVec<[u8; INLINE_BYTES]>>,
     free_ids: Vec<PayloadId>,
 }
 
@@ -29,11 +33,24 @@ impl Payloads {
         payload.first()?;
         let id = self.free_ids.pop().unwrap_or_else(|| {
             let number = NonZeroU32::MIN.saturating_add(self.buffers.len() as u32);
-            self.buffers.push(Vec::new());
+            self.buffers.push(SmallVec::new());
             PayloadId(number)
         });
-        payload.clone_into(&mut self.buffers[id.to_index()]);
+        self.buffers[id.to_index()].extend_from_slice(payload);
+        self.prefetch_payload(
+            self.free_ids
+                .iter()
+                .nth_back(INSERTION_PREFETCH_DISTANCE)
+                .copied(),
+        );
         Some(id)
+    }
+
+    #[inline]
+    pub(super) fn prefetch_payload(&self, id: Option<PayloadId>) {
+        if let Some(id) = id {
+            prefetch_item(&self.buffers, id.to_index());
+        }
     }
 
     #[inline]
@@ -43,10 +60,7 @@ impl Payloads {
 
     #[inline]
     pub(super) fn remove(&mut self, id: PayloadId) {
-        let buffer = &mut self.buffers[id.to_index()];
-        if buffer.capacity() > MAX_RETAINED_BYTES {
-            *buffer = Vec::new();
-        }
+        self.buffers[id.to_index()] = SmallVec::new();
         self.free_ids.push(id);
     }
 }

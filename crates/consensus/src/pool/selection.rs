@@ -1,12 +1,13 @@
 //! Which waiting inputs a set lists, which it leaves to other owners, and which are shed.
 
+use super::entry::{Flag, State, get_period};
 use super::share::MAX_TURN;
-use super::{Entry, PRIORITY_QUEUES, Pool, Queue, State, get_period};
+use super::{PRIORITY_QUEUES, Pool, Queue};
 use crate::Micros;
 use crate::listing_window::{REQUEST_WEIGHT, SetBudget};
 use crate::timing::{PERIOD_TICKS, SHED_DURATION, TICKS_IN_FLIGHT};
-use vumara_protocol::prefetch::{prefetch_item, prefetch_value, visit_prefetched};
-use vumara_protocol::{InputKind, InputRef, PackedInputs};
+use vumara_protocol::prefetch::PREFETCH_DISTANCE;
+use vumara_protocol::{InputHeader, InputKind, InputRef, PackedInputs};
 
 /// Inputs without priority may always use this fraction of a set, if the window has room.
 const REGULAR_SHARE_DIVISOR: usize = 4;
@@ -39,10 +40,9 @@ impl Pool {
 
     /// Queues the input of `slot` if it is still shed, and returns whether it was.
     fn release_slot(&mut self, slot: usize) -> bool {
-        let is_shed = self.get_entry(slot).state == State::Shed;
+        let is_shed = self.get_entry(slot).has_state(State::Shed);
         if is_shed {
-            self.get_entry(slot).state = State::Waiting;
-            self.queue_arrival(slot);
+            self.set_state(slot, State::Arrived);
         }
         is_shed
     }
@@ -61,19 +61,18 @@ impl Pool {
     /// are still unserved. A newer report takes over its slot's turn, so that no sensor loses one.
     pub(crate) fn end_turns(&mut self, tick: u64, next_tick: u64) {
         for turn in (1..=MAX_TURN).rev() {
-            while let Some((_, mut slots)) =
-                self.turns[turn - 1].pop_front_if(|held| held.0 <= tick)
-            {
-                slots.retain(|slot| self.unserved.contains(*slot as usize));
-                for slot in slots.iter().map(|slot| *slot as usize) {
-                    let entry = *self.get_entry(slot);
-                    if entry.state == State::Waiting && self.get_turn(slot) <= turn {
-                        self.get_waiting(Queue::Arrived).remove(slot);
-                        self.requeue_slot(slot, &entry);
+            while let Some((_, slots)) = self.turns[turn - 1].pop_front_if(|held| held.0 <= tick) {
+                let mut unserved_slots = Vec::new();
+                self.visit_slots(&slots, |pool, slot| {
+                    if pool.get_entry(slot).has_flag(Flag::IsUnserved) {
+                        unserved_slots.push(slot as u32);
+                        if pool.get_entry(slot).is_waiting() && pool.get_turn(slot) <= turn {
+                            pool.set_state(slot, State::Queued);
+                        }
                     }
-                }
+                });
                 if let Some(next) = self.turns.get_mut(turn) {
-                    next.push_back((next_tick, slots));
+                    next.push_back((next_tick, unserved_slots));
                 }
             }
         }
@@ -88,45 +87,59 @@ impl Pool {
     pub(crate) fn cancel_turns(&mut self, tick: u64) {
         for index in 0..MAX_TURN {
             while let Some((_, slots)) = self.turns[index].pop_front_if(|held| held.0 <= tick) {
-                for slot in slots.into_iter().map(|slot| slot as usize) {
-                    let is_queued = self.waiting.iter().any(|queue| queue.contains(slot));
-                    if self.unserved.remove(slot) && !is_queued {
-                        self.replace_entry(slot, Entry::default());
+                self.visit_slots(&slots, |pool, slot| {
+                    let entry = pool.get_entry(slot);
+                    let is_queued =
+                        entry.has_state(State::Arrived) || entry.has_state(State::Queued);
+                    if entry.replace_flag(Flag::IsUnserved, false) && !is_queued {
+                        pool.close_slot(slot, InputHeader::default());
                     }
-                }
+                });
             }
         }
     }
 
     /// Admits the oldest inputs without priority, and returns how many of them it leaves to other owners.
     fn admit_arrivals(&mut self, tick: u64, budget: SetBudget) -> usize {
-        let (mut slots, mut shed_slots, mut deferred_count) = (Vec::new(), Vec::new(), 0);
+        let mut slots = Vec::with_capacity(self.arrived_count.min(budget.admission_count));
+        let (mut shed_slots, mut deferred_count) = (Vec::new(), 0);
+        let is_shared = self.share.is_some();
         while slots.len() < budget.admission_count
-            && self.get_waiting(Queue::Admitted).len() < budget.input_count
+            && self.queues[Queue::Admitted as usize].len() < budget.input_count
             && let Some((arrived_at, slot)) = self.arrivals.pop_slot(budget.admission_end)
         {
-            if !self.get_waiting(Queue::Arrived).remove(slot) {
+            if let Some(later_slot) = self.arrivals.get_slot(PREFETCH_DISTANCE) {
+                self.prefetch_entry(later_slot);
+            }
+            let entry = self.get_entry(slot);
+            entry.replace_flag(Flag::HasPosition, false);
+            if !entry.has_state(State::Arrived) {
                 continue;
             }
             // An open has an even slot, and no successor that would supersede it.
-            if arrived_at < budget.shedding_end && slot % 2 == 1 && self.shed.insert(slot) {
-                self.get_entry(slot).state = State::Shed;
+            if arrived_at < budget.shedding_end
+                && slot % 2 == 1
+                && !entry.replace_flag(Flag::HasLostInput, true)
+            {
+                self.set_state(slot, State::Shed);
                 shed_slots.push(slot as u32);
                 self.shed_count += 1;
+                continue;
+            }
+            entry.replace_flag(Flag::IsUnserved, is_shared);
+            slots.push(slot as u32);
+            if self.get_turn(slot) == 0 {
+                self.set_state(slot, State::Queued);
             } else {
-                slots.push(slot as u32);
-                match self.get_turn(slot) {
-                    0 => drop(self.get_waiting(Queue::Admitted).insert(slot)),
-                    _ => deferred_count += 1,
-                }
+                self.set_state(slot, State::Deferred);
+                deferred_count += 1;
             }
         }
         if !shed_slots.is_empty() {
             self.shed_runs
                 .push_back((budget.shedding_end + SHED_DURATION, shed_slots.into()));
         }
-        if self.share.is_some() {
-            (slots.iter()).for_each(|slot| _ = self.unserved.insert(*slot as usize));
+        if is_shared {
             self.turns[0].push_back((tick, slots));
         }
         deferred_count
@@ -136,13 +149,15 @@ impl Pool {
     fn defer_urgent(&mut self, tick: u64) {
         let mut deferred = Vec::new();
         for queue in PRIORITY_QUEUES {
-            for slot in self.get_waiting(queue).take_slots(0, usize::MAX) {
-                if self.get_turn(slot) == MAX_TURN && self.unserved.insert(slot) {
+            let mut slots = Vec::new();
+            self.queues[queue as usize].list_slots(0, usize::MAX, &mut slots);
+            slots.retain(|slot| self.get_turn(*slot as usize) == MAX_TURN);
+            self.visit_slots(&slots, |pool, slot| {
+                if !pool.get_entry(slot).replace_flag(Flag::IsUnserved, true) {
+                    pool.set_state(slot, State::Deferred);
                     deferred.push(slot as u32);
-                } else {
-                    self.get_waiting(queue).insert(slot);
                 }
-            }
+            });
         }
         self.urgent_turns.push_back((tick, deferred));
     }
@@ -150,14 +165,12 @@ impl Pool {
     /// Lets the inputs with priority wait again that were deferred up to `tick`, and are not final.
     pub(crate) fn end_urgent_turns(&mut self, tick: u64) {
         while let Some((_, slots)) = self.urgent_turns.pop_front_if(|held| held.0 <= tick) {
-            for slot in slots.into_iter().map(|slot| slot as usize) {
-                let entry = *self.get_entry(slot);
-                if entry.state == State::Waiting
-                    && let Some(queue) = self.find_priority_queue(&entry.header)
-                {
-                    self.get_waiting(queue).insert(slot);
+            self.visit_slots(&slots, |pool, slot| {
+                let entry = *pool.get_entry(slot);
+                if entry.is_waiting() && pool.select_queue(&entry.header) != Queue::Admitted {
+                    pool.set_state(slot, State::Queued);
                 }
-            }
+            });
         }
     }
 
@@ -180,79 +193,86 @@ impl Pool {
         if budget.is_overloaded && !is_near_period_end {
             self.defer_urgent(tick);
         }
-        let candidates = self.take_candidates(fraction, limit);
+        let candidates = self.list_candidates(fraction, limit);
         let mut slots = self.mark_listed(tick, &candidates, budget.byte_count);
         loop {
-            let (inputs, request_count) = self.pack_slots(slots.clone());
+            let (inputs, request_count) = self.pack_slots(&slots);
             if inputs.bytes.len() <= budget.byte_count {
                 let weight = slots.len() + deferred_count + request_count * (REQUEST_WEIGHT - 1);
                 return (inputs, weight);
             }
             // Only packing tells the length of the headers.
-            for slot in
-                slots.split_off(slots.len() * budget.byte_count / inputs.bytes.len() * 7 / 8)
-            {
-                self.get_entry(slot).state = State::Waiting;
-                let entry = *self.get_entry(slot);
-                self.requeue_slot(slot, &entry);
-            }
+            let kept_count = slots.len() * budget.byte_count / inputs.bytes.len() * 7 / 8;
+            self.visit_slots(&slots.split_off(kept_count), |pool, slot| {
+                pool.set_state(slot, State::Queued)
+            });
         }
     }
 
-    /// Takes up to `limit` waiting slots, the most urgent first. Commands may use half of the room of
+    /// Returns up to `limit` queued slots, the most urgent first. Commands may use half of the room of
     /// the inputs with priority, and changed reports half of the rest, or what the later classes leave.
-    fn take_candidates(&mut self, fraction: u32, limit: usize) -> Vec<usize> {
+    fn list_candidates(&self, fraction: u32, limit: usize) -> Vec<u32> {
         // Requests start among the trains, since most starts would otherwise favour the first ones.
         let train_fraction =
             (u64::from(self.roster.sensor_count) << 32) / self.entries[0].len().max(1) as u64;
         let request_fraction =
             train_fraction + ((u64::from(fraction) * ((1 << 32) - train_fraction)) >> 32);
-        let [commands, changed, requests, admitted, _] = &mut self.waiting;
+        let [commands, changed, requests, admitted] = &self.queues;
         let urgent_limit = limit - admitted.len().min(limit / REGULAR_SHARE_DIVISOR);
         let compute_share = |room: usize, later_count: usize| room - later_count.min(room / 2);
         let later_count = changed.len() + requests.len();
-        let mut slots = commands.take_slots(fraction, compute_share(urgent_limit, later_count));
+        let mut slots = Vec::new();
+        commands.list_slots(
+            fraction,
+            compute_share(urgent_limit, later_count),
+            &mut slots,
+        );
         let room = urgent_limit - slots.len();
-        slots.append(&mut changed.take_slots(fraction, compute_share(room, requests.len())));
-        slots.append(&mut requests.take_slots(request_fraction as u32, urgent_limit - slots.len()));
-        slots.append(&mut admitted.take_slots(fraction, limit - slots.len()));
+        changed.list_slots(fraction, compute_share(room, requests.len()), &mut slots);
+        requests.list_slots(
+            request_fraction as u32,
+            urgent_limit - slots.len(),
+            &mut slots,
+        );
+        admitted.list_slots(fraction, limit - slots.len(), &mut slots);
         slots
     }
 
     /// Returns the inputs of `slots` in slot order, and how many of them are requests or commands.
-    fn pack_slots(&self, mut slots: Vec<usize>) -> (PackedInputs, usize) {
+    fn pack_slots(&self, slots: &[u32]) -> (PackedInputs, usize) {
+        let mut slots = slots.to_vec();
         // There are at most 8 ascending runs, which the stable sort merges in linear time.
         slots.sort();
-        let inputs = slots.iter().map(|slot| {
-            let entry = &self.entries[slot % 2][slot / 2];
+        let inputs = Vec::from_iter(slots.iter().map(|&slot| {
+            let entry = &self.entries[slot as usize % 2][slot as usize / 2];
             InputRef {
                 header: entry.header,
                 payload: self.payloads.get(entry.payload),
             }
-        });
-        let is_request = |input: &InputRef<'_>| input.header.kind >= InputKind::Request;
-        let request_count = inputs.clone().filter(is_request).count();
-        (PackedInputs::pack(inputs), request_count)
+        }));
+        let is_request = |input: &&InputRef<'_>| input.header.kind >= InputKind::Request;
+        let request_count = inputs.iter().filter(is_request).count();
+        (PackedInputs::pack(inputs.iter().copied()), request_count)
     }
 
-    /// Returns those of `candidates` whose payloads fit into a set. The others wait again.
-    fn mark_listed(&mut self, tick: u64, candidates: &[usize], byte_count: usize) -> Vec<usize> {
+    /// Returns those of `candidates` whose payloads fit into a set. The others stay queued.
+    fn mark_listed(&mut self, tick: u64, candidates: &[u32], byte_count: usize) -> Vec<u32> {
         let mut slots = Vec::with_capacity(candidates.len());
         let mut payload_budget =
             (self.limits.max_set_payload_bytes).min(byte_count - byte_count / HEADER_SHARE_DIVISOR);
-        let prefetch = |pool: &Self, slot: usize| prefetch_item(&pool.entries[slot % 2], slot / 2);
-        visit_prefetched(self, candidates.iter().copied(), prefetch, |pool, slot| {
-            let entry = *pool.get_entry(slot);
-            let payload = pool.payloads.get(entry.payload);
-            let Some(remainder) = payload_budget.checked_sub(payload.len()) else {
-                return pool.requeue_slot(slot, &entry);
-            };
-            prefetch_value(payload);
-            payload_budget = remainder;
-            let entry = pool.get_entry(slot);
-            (entry.state, entry.listed_period) = (State::Listed, get_period(tick));
-            slots.push(slot);
+        self.visit_slots(candidates, |pool, slot| {
+            let id = pool.get_entry(slot).payload;
+            pool.payloads.prefetch_payload(id);
         });
+        for &slot in candidates {
+            let id = self.get_entry(slot as usize).payload;
+            if let Some(remainder) = payload_budget.checked_sub(self.payloads.get(id).len()) {
+                payload_budget = remainder;
+                self.set_state(slot as usize, State::Listed);
+                self.get_entry(slot as usize).listed_period = get_period(tick);
+                slots.push(slot);
+            }
+        }
         slots
     }
 }

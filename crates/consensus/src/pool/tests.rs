@@ -3,7 +3,7 @@ use crate::listing_window::SetBudget;
 use crate::set_sizes::SetSizes;
 use crate::test_support::{create_input, create_report, create_set, get_replica};
 use crate::timing::SHED_DURATION;
-use vumara_protocol::{Input, ReplicaMask};
+use vumara_protocol::{Input, REPORT_CHANGED_FLAG, ReplicaMask};
 
 const ROSTER: DeviceRoster = DeviceRoster {
     sensor_count: 4_000,
