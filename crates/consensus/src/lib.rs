@@ -20,7 +20,6 @@ pub mod message;
 mod node;
 mod outbox;
 mod pace;
-mod parallel;
 mod peers;
 mod pool;
 mod relay;

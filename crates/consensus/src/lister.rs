@@ -9,7 +9,7 @@ use crate::saturation::Saturation;
 use crate::set_sizes::SetSizes;
 use crate::timing::{MAX_TICK_INTERVAL, TARGET_LATENCY, TICKS_IN_FLIGHT};
 use crate::{Limits, MAX_SET_INPUTS, Micros, SECOND, Settings};
-use vumara_protocol::{AGREEMENT_QUORUM, DeviceRoster, InputList, PackedInputs, ReplicaId};
+use vumara_protocol::{AGREEMENT_QUORUM, DeviceRoster, PackedInputs, ReplicaId};
 
 #[derive(Debug)]
 pub(crate) struct Lister {
@@ -17,8 +17,6 @@ pub(crate) struct Lister {
     pub(crate) window: ListingWindow,
     pub(crate) set_sizes: SetSizes,
     pub(crate) saturation: Saturation,
-    /// Inputs that enter the pool later in this poll, while other threads apply a tick.
-    pub(crate) arrivals: InputList,
     listed_at: Micros,
     listed_tick: u64,
     /// The last applied tick that counted this replica's set.
@@ -45,7 +43,6 @@ impl Lister {
             window: ListingWindow::default(),
             set_sizes: SetSizes::default(),
             saturation: Saturation::new(Limits::new(&roster).max_set_inputs),
-            arrivals: InputList::default(),
             listed_at: 0,
             listed_tick: 0,
             included_tick: 0,
@@ -54,11 +51,6 @@ impl Lister {
             shedding_end: 0,
             shed_count: 0,
         }
-    }
-
-    pub(crate) fn pool_arrivals(&mut self, applied_tick: u64) {
-        self.pool.add_inputs(&self.arrivals, applied_tick);
-        self.arrivals.clear();
     }
 
     pub(crate) fn is_overloaded(&self) -> bool {

@@ -62,17 +62,24 @@ fn create_mask(width: usize) -> u64 {
 #[inline(always)]
 fn select_width(offsets: impl ExactSizeIterator<Item = u64>) -> usize {
     let row_count = offsets.len();
-    let (mut counts, mut union) = ([0u8; 65], 0);
-    for offset in offsets {
-        counts[count_bits(offset)] += 1;
-        union |= offset;
+    let mut bit_counts = [0u8; BLOCK_LENGTH];
+    for (bit_count, offset) in bit_counts.iter_mut().zip(offsets) {
+        *bit_count = count_bits(offset) as u8;
     }
+    let max_width = bit_counts.iter().fold(0, |max, count| max.max(*count));
     let (mut best, mut exception_bits) = ((64 * row_count, 64), 0);
-    for width in (0..=count_bits(union)).rev() {
-        if width <= MAX_UNALIGNED_WIDTH {
+    for width in (0..=usize::from(max_width)).rev() {
+        if exception_bits > best.0 {
+            break;
+        } else if width <= MAX_UNALIGNED_WIDTH {
             best = best.min((width * row_count + exception_bits, width));
         }
-        exception_bits += usize::from(counts[width]) * 8 * (2 + width / 7);
+        // A vector comparison per width is faster than a histogram, whose increments wait for each other.
+        let count: u8 = bit_counts
+            .iter()
+            .map(|count| u8::from(*count == width as u8))
+            .sum();
+        exception_bits += usize::from(count) * 8 * (2 + width / 7);
     }
     best.1
 }
@@ -90,7 +97,10 @@ fn select_base(values: &[u64]) -> u64 {
 }
 
 /// Appends the column unless all `values` equal `previous_base`, and returns whether it did.
-#[multiversion(targets("x86_64+avx512f+avx512vl+lzcnt+bmi2", "x86_64+avx2+lzcnt+bmi2"))]
+#[multiversion(targets(
+    "x86_64+avx512f+avx512vl+avx512bw+avx512cd+lzcnt+bmi2",
+    "x86_64+avx2+lzcnt+bmi2"
+))]
 fn write_column(output: &mut Vec<u8>, values: &[u64], previous_base: &mut u64) -> bool {
     let is_constant = (values.iter()).fold(0, |bits, value| bits | value ^ values[0]) == 0;
     if is_constant && values[0] == *previous_base {
@@ -114,14 +124,27 @@ fn write_column(output: &mut Vec<u8>, values: &[u64], previous_base: &mut u64) -
     *previous_base = base;
     if width > 0 {
         let (mut pending, mut pending_bits) = (0u128, 0);
-        for offset in offsets.clone() {
-            pending |= u128::from(offset & mask) << pending_bits;
-            pending_bits += width;
+        let mut write_bits = |bits: u64, bit_count: usize| {
+            pending |= u128::from(bits) << pending_bits;
+            pending_bits += bit_count;
             if pending_bits >= 64 {
                 output.extend_from_slice(&(pending as u64).to_le_bytes());
                 (pending, pending_bits) = (pending >> 64, pending_bits - 64);
             }
+        };
+        let get_offset = |value: &u64| value.wrapping_sub(base) & mask;
+        // Narrow offsets are the common case, and four of them share a write.
+        let (groups, ungrouped) = match 4 * width <= 64 {
+            true => values.as_chunks::<4>(),
+            false => (&[][..], values),
+        };
+        for group in groups {
+            let bits = group
+                .iter()
+                .rfold(0, |bits, value| bits << width | get_offset(value));
+            write_bits(bits, 4 * width);
         }
+        (ungrouped.iter()).for_each(|value| write_bits(get_offset(value), width));
         output.extend_from_slice(&pending.to_le_bytes()[..pending_bits.div_ceil(8)]);
     }
     if exception_count > 0 {

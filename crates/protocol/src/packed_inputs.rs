@@ -217,14 +217,26 @@ fn read_payload<'a, 'b: 'a>(
     if !is_word_list {
         return reader.read_slice(length);
     }
-    buffer.clear();
-    buffer.push(reader.read_u8()?);
-    buffer.extend_from_slice(&count.to_le_bytes());
-    let mut word = 0u32;
-    for _ in 0..count {
-        word = word.wrapping_add(decode_zigzag(reader.read_varint("word_difference")?) as u32);
-        buffer.extend_from_slice(&word.to_le_bytes());
+    if buffer.len() < length + 8 {
+        buffer.resize(length + 8, 0);
     }
-    buffer.extend_from_slice(&reader.read_varint::<u64>("suffix")?.to_le_bytes());
+    buffer[0] = reader.read_u8()?;
+    buffer[1..5].copy_from_slice(&count.to_le_bytes());
+    let (words, suffix) = buffer[5..].split_at_mut(4 * count as usize);
+    // A local cursor stays in registers.
+    let (mut cursor, mut word) = (Reader(reader.0), 0u32);
+    for bytes in words.as_chunks_mut().0 {
+        let difference = match *cursor.0 {
+            [byte @ ..0x80, ref rest @ ..] => {
+                cursor.0 = rest;
+                byte.into()
+            }
+            _ => cursor.read_varint("word_difference")?,
+        };
+        word = word.wrapping_add(decode_zigzag(difference) as u32);
+        *bytes = word.to_le_bytes();
+    }
+    suffix[..8].copy_from_slice(&cursor.read_varint::<u64>("suffix")?.to_le_bytes());
+    reader.0 = cursor.0;
     Ok(&buffer[..length])
 }

@@ -21,6 +21,7 @@ use execution_tracker::ExecutionTracker;
 use fetcher::Fetcher;
 pub(crate) use results::MAX_RESULTS_PER_HEARTBEAT;
 use results::ResultComparison;
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use transfer::SnapshotTransfer;
@@ -159,8 +160,20 @@ impl History {
     }
 
     /// Commits the next batch, and returns it with the headers of its inputs.
-    pub(crate) fn commit_next(&mut self) -> Option<(BatchId, Vec<InputHeader>)> {
+    /// `formed` is a batch whose headers are known, so only its commands would need decoding.
+    pub(crate) fn commit_next<'a>(
+        &mut self,
+        formed: Option<(BatchId, &'a [InputHeader])>,
+    ) -> Option<(BatchId, Cow<'a, [InputHeader]>)> {
         let batch = self.chain.commit_next()?;
+        if let Some((id, headers)) = formed
+            && id == batch.id()
+            && headers
+                .iter()
+                .all(|header| header.kind != InputKind::Command)
+        {
+            return Some((id, headers.into()));
+        }
         let mut headers = Vec::with_capacity(batch.inputs().input_count as usize);
         let mut may_change_keys = false;
         let visit = |input: InputRef<'_>| {
@@ -180,7 +193,7 @@ impl History {
                 first_tick: batch.id().view,
                 last_height: batch.id().height,
             }));
-        Some((batch.id(), headers))
+        Some((batch.id(), headers.into()))
     }
 
     pub(crate) fn handle_execution_event(

@@ -6,18 +6,12 @@
 use std::hash::{BuildHasher, Hasher};
 use vumara_protocol::prefetch::{PREFETCH_DISTANCE, prefetch_item};
 use vumara_protocol::{
-    DeviceId, InputHeader, InputKind, InputList, InputRef, MATCH_QUORUM, ReplicaId, ReplicaMask,
+    InputHeader, InputKind, InputList, InputRef, MATCH_QUORUM, ReplicaId, ReplicaMask,
 };
 
 const MIN_BUCKET_COUNT: usize = 1 << 10;
-/// Ranges of devices are assigned in turn to this many tables, which threads can fill concurrently.
-pub(super) const SHARD_COUNT: usize = 4;
-const DEVICES_PER_RANGE: usize = 4_096;
-
-#[inline]
-pub(super) fn get_range_index(device: DeviceId) -> usize {
-    device.0 as usize / DEVICES_PER_RANGE
-}
+/// The low bits of a key in `Listings::matches`. A slot takes the other 33.
+const INDEX_BITS: u32 = 31;
 
 #[derive(Clone, Copy, Debug)]
 struct Listing {
@@ -53,21 +47,25 @@ struct Bucket {
 
 #[derive(Debug)]
 pub(super) struct Listings {
-    shard_index: usize,
     /// In order of their first listing, so that those still in flight share cache lines.
     listings: Vec<Listing>,
     payloads: Vec<u8>,
     /// Linear probing, at most half full. No result depends on the order.
     buckets: Vec<Bucket>,
     hash_state: foldhash::fast::SeedableRandomState,
+    /// The slot and the index of each listing that has got its third owner in this tick.
+    matches: Vec<u64>,
+    /// A buffer for the hashes of one set.
+    hashes: Vec<u32>,
 }
 
 impl Listings {
     /// `seed` is secret, so that a faulty owner cannot list inputs whose hashes collide.
-    pub(super) fn new(seed: u64, shard_index: usize) -> Self {
+    pub(super) fn new(seed: u64) -> Self {
         let shared_seed = foldhash::SharedSeed::global_fixed();
         Self {
-            shard_index,
+            matches: Vec::new(),
+            hashes: Vec::new(),
             listings: Vec::new(),
             payloads: Vec::new(),
             buckets: vec![Bucket::default(); MIN_BUCKET_COUNT],
@@ -94,58 +92,51 @@ impl Listings {
         unmatched.map(|listing| listing.header).collect()
     }
 
-    /// Counts this shard's part of `sets`, and returns the inputs that got their third listing: the
-    /// newest per slot, in slot order. With `recounts_displaced`, the others of a slot that still
-    /// need an answer lose their listings, so that they can match again, and are returned too.
-    pub(super) fn add_sets(
+    /// Returns the inputs that got their third listing since the last call: the newest per slot, in
+    /// slot order. With `recounts_displaced`, the others of a slot that still need an answer lose
+    /// their listings, so that they can match again, and are appended to `displaced`.
+    pub(super) fn take_matches(
         &mut self,
-        sets: &[(ReplicaId, InputList)],
         recounts_displaced: bool,
-    ) -> (Vec<InputRef<'_>>, Vec<InputHeader>) {
-        let (mut inputs, mut matched_indexes) = (Vec::new(), Vec::new());
-        for (owner, set) in sets {
-            let is_in_shard = |input: &InputRef<'_>| {
-                get_range_index(input.header.device) % SHARD_COUNT == self.shard_index
-            };
-            inputs.clear();
-            inputs.extend(set.iter().filter(is_in_shard));
-            self.add_inputs(*owner, &inputs, &mut matched_indexes);
-        }
-        let get_match = |index: u32| {
-            (
-                self.listings[index as usize].get_input(&self.payloads),
-                index,
-            )
-        };
-        let mut matches: Vec<_> = matched_indexes.into_iter().map(get_match).collect();
+        displaced: &mut Vec<InputHeader>,
+    ) -> Vec<InputRef<'_>> {
         // There is one ascending run per set, which the stable sort merges in linear time.
-        matches.sort_by(|first, second| first.0.compare_for_voting(&second.0));
-        let mut displaced = Vec::new();
-        matches.dedup_by(|(input, index), (newest, _)| {
-            let is_same_slot = input.header.slot() == newest.header.slot();
-            if is_same_slot && recounts_displaced && !is_superseded(&input.header, &newest.header) {
-                self.listings[*index as usize].owners = ReplicaMask::default();
-                displaced.push(input.header);
+        self.matches.sort();
+        let get_index = |key: &u64| (key % (1 << INDEX_BITS)) as usize;
+        let mut inputs = Vec::with_capacity(self.matches.len());
+        for keys in (self.matches).chunk_by_mut(|first, second| (first ^ second) >> INDEX_BITS == 0)
+        {
+            let get_input = |key: &u64| self.listings[get_index(key)].get_input(&self.payloads);
+            if keys.len() > 1 {
+                keys.sort_by(|first, second| {
+                    get_input(first).compare_for_voting(&get_input(second))
+                });
             }
-            is_same_slot
-        });
-        (
-            matches.into_iter().map(|(input, _)| input).collect(),
-            displaced,
-        )
+            let newest = get_input(&keys[0]);
+            inputs.push(newest);
+            for key in &keys[1..] {
+                let listing = &mut self.listings[get_index(key)];
+                if recounts_displaced && !is_superseded(&listing.header, &newest.header) {
+                    listing.owners = ReplicaMask::default();
+                    displaced.push(listing.header);
+                }
+            }
+        }
+        self.matches.clear();
+        inputs
     }
 
-    /// Counts `inputs` for `owner`, and appends the index of each that it is the third to list.
-    fn add_inputs(
-        &mut self,
-        owner: ReplicaId,
-        inputs: &[InputRef<'_>],
-        matched_indexes: &mut Vec<u32>,
-    ) {
+    /// Counts `inputs` for `owner`.
+    pub(super) fn add_inputs(&mut self, owner: ReplicaId, inputs: &InputList) {
         self.reserve_buckets(inputs.len());
         let mask = self.buckets.len() - 1;
-        let hashes: Vec<u32> = inputs.iter().map(|input| self.hash_input(*input)).collect();
-        for (index, (input, hash)) in inputs.iter().copied().zip(&hashes).enumerate() {
+        let mut hashes = std::mem::take(&mut self.hashes);
+        hashes.clear();
+        hashes.extend(inputs.iter().map(|input| self.hash_input(input)));
+        for hash in hashes.iter().take(PREFETCH_DISTANCE) {
+            prefetch_item(&self.buckets, *hash as usize & mask);
+        }
+        for (index, (input, hash)) in inputs.iter().zip(&hashes).enumerate() {
             if let Some(later_hash) = hashes.get(index + PREFETCH_DISTANCE) {
                 prefetch_item(&self.buckets, *later_hash as usize & mask);
             }
@@ -159,13 +150,15 @@ impl Listings {
                 if bucket.hash == *hash && self.is_equal(index, input) {
                     let owners = &mut self.listings[index as usize].owners;
                     if owners.insert(owner) && owners.len() == MATCH_QUORUM {
-                        matched_indexes.push(index);
+                        self.matches
+                            .push(input.header.slot() << INDEX_BITS | u64::from(index));
                     }
                     break;
                 }
                 position = (position + 1) & mask;
             }
         }
+        self.hashes = hashes;
     }
 
     #[inline]

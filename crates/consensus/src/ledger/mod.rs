@@ -10,9 +10,8 @@ mod statements;
 
 use crate::MAX_SET_INPUTS;
 use crate::message::InputSet;
-use crate::parallel::map_items;
 use crate::timing::{FIRST_TICK, LAST_PREDECESSOR_TICK, PERIOD_TICKS};
-use listings::{Listings, SHARD_COUNT, get_range_index};
+use listings::Listings;
 use statements::{collect_link_signatures, record_readings, screen_commands};
 use std::sync::Arc;
 use vumara_protocol::input_codec::{EncodedInputs, InputEncoder};
@@ -20,9 +19,6 @@ use vumara_protocol::{
     AGREEMENT_QUORUM, Batch, BatchHeader, BatchId, BatchVersion, Cluster, InputHeader, InputKind,
     InputRef, MATCH_QUORUM, OwnerClocks, OwnerStatements, ReplicaId, ReplicaMask, Statement,
 };
-
-/// From this many listings on, a tick takes about a millisecond, which repays starting threads.
-const MIN_PARALLEL_LISTINGS: usize = 16_384;
 
 /// Returns whether `tick` is the last of its period.
 pub(crate) fn is_period_end(tick: u64) -> bool {
@@ -37,6 +33,8 @@ pub(crate) struct AppliedTick {
     /// Those of them that take a share of the unchanged reports.
     pub(crate) sharing_owners: ReplicaMask,
     pub(crate) batch: Option<Arc<Batch>>,
+    /// Those of the batch's inputs, which so need not be decoded again.
+    pub(crate) headers: Vec<InputHeader>,
     /// At the end of a period, the inputs that this replica listed without 2 others.
     pub(crate) unmatched_inputs: Vec<InputHeader>,
     /// The inputs that need 3 new listings, because another one of their slot matched in this tick,
@@ -52,9 +50,7 @@ pub(crate) struct Ledger {
     time_ms: u64,
     /// Like the listings, they are forgotten at the end of each period.
     clocks: OwnerClocks,
-    shards: [Listings; SHARD_COUNT],
-    /// Whether the last tick had enough listings for several threads.
-    pub(crate) is_tick_large: bool,
+    listings: Listings,
     /// See [`crate::StartState::has_version_1_genesis`].
     has_version_1_genesis: bool,
 }
@@ -67,9 +63,8 @@ impl Ledger {
             tip,
             time_ms: 0,
             clocks: OwnerClocks::default(),
-            is_tick_large: false,
             has_version_1_genesis,
-            shards: std::array::from_fn(|shard_index| Listings::new(seed, shard_index)),
+            listings: Listings::new(seed),
         };
         ledger.skip_to(tip);
         ledger
@@ -80,7 +75,7 @@ impl Ledger {
         self.applied_tick = tip.view.max(FIRST_TICK - 1);
         (self.tip, self.time_ms) = (tip, tip.time_ms);
         self.clocks = OwnerClocks::default();
-        self.shards.iter_mut().for_each(Listings::clear);
+        self.listings.clear();
     }
 
     /// Continues after `tick`, which precedes the epoch's first batch.
@@ -124,31 +119,25 @@ impl Ledger {
             self.tip = cluster.genesis.batch;
             self.time_ms = self.tip.time_ms;
         }
-        let count_listings = |set: &&Arc<InputSet>| {
-            set.inputs
-                .get_input_count()
-                .map_or(0, |count| count.min(MAX_SET_INPUTS))
-        };
-        let is_parallel = sets.iter().map(count_listings).sum::<usize>() >= MIN_PARALLEL_LISTINGS;
-        self.is_tick_large = is_parallel;
-        // Only a faulty owner's set is malformed, and all replicas then take it as empty.
-        let mut unpacked_sets = map_items(is_parallel, sets, |set| {
-            (
-                set.owner,
-                set.inputs.unpack(MAX_SET_INPUTS).unwrap_or_default(),
-            )
-        });
         let stalled_owners = record_readings(&mut self.clocks, sets);
-        let mut displaced_inputs =
-            screen_commands(&mut self.clocks, stalled_owners, own, &mut unpacked_sets);
+        let mut displaced_inputs = Vec::new();
+        for set in sets {
+            // Only a faulty owner's set is malformed, and all replicas then take it as empty.
+            let mut inputs = set.inputs.unpack(MAX_SET_INPUTS).unwrap_or_default();
+            let commands =
+                screen_commands(&mut self.clocks, stalled_owners, set.owner, &mut inputs);
+            if own == Some(set.owner) {
+                displaced_inputs.extend(commands);
+            }
+            self.listings.add_inputs(set.owner, &inputs);
+        }
         let version = self.find_version(sets);
-        let results = map_items(is_parallel, &mut self.shards, |shard| {
-            shard.add_sets(&unpacked_sets, version >= BatchVersion::V3)
-        });
-        let (matches, displaced): (Vec<_>, Vec<_>) = results.into_iter().unzip();
-        displaced_inputs.extend(displaced.into_iter().flatten());
-        let (inputs, has_command) = encode_matches(matches, version);
+        let matches =
+            (self.listings).take_matches(version >= BatchVersion::V3, &mut displaced_inputs);
+        let has_command = (matches.iter()).any(|input| input.header.kind == InputKind::Command);
+        let inputs = encode_matches(&matches, version);
         let mut applied = AppliedTick {
+            headers: matches.iter().map(|input| input.header).collect(),
             displaced_inputs,
             counted_owners: sets.iter().map(|set| set.owner).collect(),
             sharing_owners: (sets.iter().filter(|set| set.takes_share))
@@ -180,13 +169,9 @@ impl Ledger {
         }
         if ends_period {
             self.clocks = OwnerClocks::default();
-            let end_period = |shard: &mut Listings| {
-                let headers = own.map_or_else(Vec::new, |own| shard.list_unmatched(own));
-                shard.clear();
-                headers
-            };
             applied.unmatched_inputs =
-                map_items(is_parallel, &mut self.shards, end_period).concat();
+                own.map_or_else(Vec::new, |own| self.listings.list_unmatched(own));
+            self.listings.clear();
         }
         applied
     }
@@ -202,30 +187,13 @@ impl Ledger {
     }
 }
 
-/// Encodes `runs`, which ascend by slot and share no slot, as one ascending list. Also returns
-/// whether it has a command.
-fn encode_matches(runs: Vec<Vec<InputRef<'_>>>, version: BatchVersion) -> (EncodedInputs, bool) {
-    let mut inputs = Vec::with_capacity(runs.iter().map(Vec::len).sum());
-    let mut has_command = false;
-    let mut runs: Vec<_> = runs.iter().map(Vec::as_slice).collect();
-    while let Some(run) =
-        (runs.iter_mut().filter(|run| !run.is_empty())).min_by_key(|run| run[0].header.slot())
-    {
-        let range_index = get_range_index(run[0].header.device);
-        while let Some((input, rest)) = run.split_first()
-            && get_range_index(input.header.device) == range_index
-        {
-            has_command |= input.header.kind == InputKind::Command;
-            inputs.push(*input);
-            *run = rest;
-        }
-    }
+fn encode_matches(inputs: &[InputRef<'_>], version: BatchVersion) -> EncodedInputs {
     if version >= BatchVersion::V4 {
-        return (EncodedInputs::pack(&inputs), has_command);
+        return EncodedInputs::pack(inputs);
     }
     let mut encoder = InputEncoder::default();
-    inputs.into_iter().for_each(|input| encoder.push(input));
-    (encoder.finish(), has_command)
+    inputs.iter().for_each(|input| encoder.push(*input));
+    encoder.finish()
 }
 
 /// Returns the value of `sets` that has `rank` higher ones, or 0 if there are too few.

@@ -3,8 +3,8 @@
 use crate::message::InputSet;
 use std::sync::Arc;
 use vumara_protocol::{
-    AnswerCertificate, AnswerProof, InputHeader, InputKind, InputList, MATCH_QUORUM, OwnerClocks,
-    ReplicaId, ReplicaMask,
+    AnswerCertificate, AnswerProof, InputHeader, InputKind, InputList, InputRef, MATCH_QUORUM,
+    OwnerClocks, ReplicaId, ReplicaMask,
 };
 
 /// Adds the readings of `sets` to `clocks`, and returns the owners that state a stall.
@@ -24,36 +24,28 @@ pub(super) fn record_readings(clocks: &mut OwnerClocks, sets: &[&Arc<InputSet>])
 /// Ensures that execution judges each command by a clock reading from after a correct listing of it.
 ///
 /// If 3 owners state a stall, it is real, and the clock of each that lists a command counts by
-/// itself. Fewer may all be faulty, so their commands are removed from `listings` instead. Returns
-/// those of `own`, which lists them again.
+/// itself. Fewer may all be faulty, so their commands are removed from `inputs` instead, and returned.
 pub(super) fn screen_commands(
     clocks: &mut OwnerClocks,
     stalled_owners: ReplicaMask,
-    own: Option<ReplicaId>,
-    listings: &mut [(ReplicaId, InputList)],
+    owner: ReplicaId,
+    inputs: &mut InputList,
 ) -> Vec<InputHeader> {
-    let mut own_commands = Vec::new();
-    for (owner, inputs) in listings {
-        if !stalled_owners.contains(*owner)
-            || inputs
-                .iter()
-                .all(|input| input.header.kind != InputKind::Command)
-        {
-            continue;
-        }
-        if stalled_owners.len() >= MATCH_QUORUM {
-            clocks.stalled_listers.insert(*owner);
-            continue;
-        }
-        for input in std::mem::take(inputs).iter() {
-            if input.header.kind != InputKind::Command {
-                inputs.push(input);
-            } else if own == Some(*owner) {
-                own_commands.push(input.header);
-            }
-        }
+    let is_command = |input: &InputRef<'_>| input.header.kind == InputKind::Command;
+    if !stalled_owners.contains(owner) || !inputs.iter().any(|input| is_command(&input)) {
+        return Vec::new();
     }
-    own_commands
+    if stalled_owners.len() >= MATCH_QUORUM {
+        clocks.stalled_listers.insert(owner);
+        return Vec::new();
+    }
+    let commands = inputs
+        .iter()
+        .filter(is_command)
+        .map(|input| input.header)
+        .collect();
+    *inputs = inputs.iter().filter(|input| !is_command(input)).collect();
+    commands
 }
 
 /// Returns the signatures of the link that 3 of `sets` state. One of those owners is correct, so

@@ -174,7 +174,6 @@ fn large_tick_yields_the_inputs_with_three_listings_in_slot_order() {
         create_set(6, &reports),
     ];
     let batch = apply_sets(&mut ledger, sets).batch.unwrap();
-    assert!(ledger.is_tick_large);
     assert_eq!(batch.inputs().decode().unwrap(), expected);
 
     while !is_period_end(ledger.get_applied_tick() + 1) {

@@ -6,13 +6,12 @@ use crate::finality::is_interim_tick;
 use crate::ledger::is_period_end;
 use crate::live_votes::compute_vote_id;
 use crate::outbox::Deferred;
-use crate::parallel::join_tasks;
 use crate::peers::{ReplicaList, find_third_highest};
 use crate::tick::Tick;
 use crate::timing::{PERIOD_TICKS, WINDOW_TICKS, compute_tick_timeout};
 use crate::{LogRecord, Micros};
 use vumara_protocol::{
-    AGREEMENT_QUORUM, BatchId, Certificate, ReplicaId, ReplicaMask, Statement, Vote,
+    AGREEMENT_QUORUM, BatchId, Certificate, InputHeader, ReplicaId, ReplicaMask, Statement, Vote,
 };
 
 /// A replica whose disk is this many effects behind stops following, so its queue stays bounded.
@@ -79,11 +78,7 @@ impl Node {
         let nonce = self.participation.get_nonce();
         let has_nonce =
             nonce.is_some_and(|nonce| sets.iter().any(|set| set.restart_nonces.contains(&nonce)));
-        let mut applied = join_tasks(
-            self.ledger.is_tick_large,
-            || self.lister.pool_arrivals(number - 1),
-            || (self.ledger).apply_tick(&self.identity.cluster, Some(own), &sets),
-        );
+        let mut applied = (self.ledger).apply_tick(&self.identity.cluster, Some(own), &sets);
         for set in (sets.iter()).filter(|set| applied.counted_owners.contains(set.owner)) {
             self.elapsed_clock.record_applied_set(set);
         }
@@ -111,8 +106,9 @@ impl Node {
             if batch.inputs().input_count > 0 {
                 self.pace.record_input(now);
             }
+            let formed = (batch.id(), &applied.headers[..]);
             self.history.add_batch(batch, &mut self.outbox);
-            self.commit_batches();
+            self.commit_batches(Some(formed));
         }
         if self.ledger.get_tip().is_none() {
             self.history.empty_tick = number;
@@ -175,8 +171,9 @@ impl Node {
     }
 
     /// Commits the batches that have become consecutive, and votes on those that get a certificate.
-    fn commit_batches(&mut self) {
-        while let Some((batch, headers)) = self.history.commit_next() {
+    /// `formed` is a batch whose headers are known.
+    fn commit_batches(&mut self, formed: Option<(BatchId, &[InputHeader])>) {
+        while let Some((batch, headers)) = self.history.commit_next(formed) {
             self.lister.pool.mark_final(&headers);
             if is_period_end(batch.view) {
                 self.cursors.unsigned_batch = Some(batch);
@@ -205,7 +202,7 @@ impl Node {
     pub(super) fn advance_history(&mut self, now: Micros, live: &[ReplicaId]) {
         let applied_tick = self.ledger.get_applied_tick();
         (self.history).catch_up(now, applied_tick, (&self.peers, live), &mut self.outbox);
-        self.commit_batches();
+        self.commit_batches(None);
         (self.history).dispatch_batches(now, self.cursors.min_reply_height, &mut self.outbox);
         // An input is complete once this replica can answer it, with its own result or its peers'.
         // Behind 4 of them it is an exception. With fewer, most replicas could fall behind without bound.

@@ -237,11 +237,7 @@ impl Node {
 
     /// Pools `inputs`, which are authenticated and passed [`vumara_protocol::Input::validate`].
     pub fn add_inputs(&mut self, inputs: &InputList) {
-        if self.ledger.is_tick_large {
-            self.lister.arrivals.append(&mut inputs.clone());
-        } else {
-            (self.lister.pool).add_inputs(inputs, self.ledger.get_applied_tick());
-        }
+        (self.lister.pool).add_inputs(inputs, self.ledger.get_applied_tick());
     }
 
     /// Reports that everything before the [`Action::Persist`] with `sequence` is durable.
@@ -291,7 +287,6 @@ impl Node {
         self.advance_ticks(now, &live);
         self.apply_ticks(now);
         self.open_ticks(now);
-        self.lister.pool_arrivals(self.ledger.get_applied_tick());
         self.lister.pool.record_arrival_time(now);
         self.advance_history(now, &live);
         self.discard_outdated_proofs();
