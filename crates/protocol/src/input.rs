@@ -58,6 +58,12 @@ impl InputKind {
         }
     }
 
+    /// Returns whether the payload limit is above 0.
+    #[inline]
+    pub const fn has_payload(self) -> bool {
+        !matches!(self, Self::Report)
+    }
+
     /// The payload limit. A report has no payload.
     #[inline]
     pub const fn max_payload_bytes(self) -> usize {
@@ -72,6 +78,9 @@ impl InputKind {
 
 /// `(generation, session, sequence)`: of two inputs of one device, the greater is the newer.
 pub type InputVersion = (u16, u32, u32);
+
+/// See [`InputHeader::to_words`].
+pub type HeaderWords = [u64; INPUT_HEADER_BYTES / 8];
 
 /// The fixed part of an input. The field order is the encoding order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -126,18 +135,37 @@ impl InputHeader {
         (self.device.0 as u64) << 1 | !matches!(self.kind, InputKind::Open) as u64
     }
 
+    /// The words of the encoding. Comparing and copying them is faster than doing so by field.
+    #[inline]
+    pub fn to_words(&self) -> HeaderWords {
+        let kind_and_value = u64::from(self.kind as u8) << 16 | u64::from(self.value) << 24;
+        [
+            u64::from(self.device.0) | (u64::from(self.generation) | kind_and_value) << 32,
+            u64::from(self.session) | u64::from(self.sequence) << 32,
+            self.reference_height,
+        ]
+    }
+
+    /// The inverse of [`Self::to_words`].
+    #[inline]
+    pub fn from_words([fields, position, reference_height]: HeaderWords) -> Self {
+        Self {
+            device: DeviceId(fields as u32),
+            generation: (fields >> 32) as u16,
+            kind: InputKind::from_low_bits((fields >> 48) as u8),
+            value: (fields >> 56) as u8,
+            session: position as u32,
+            sequence: (position >> 32) as u32,
+            reference_height,
+        }
+    }
+
     /// The little-endian encoding.
     #[inline]
     pub fn to_bytes(&self) -> [u8; INPUT_HEADER_BYTES] {
         // Whole words, because a processor stalls when it reads one from several narrower stores.
-        let kind_and_value = u64::from(self.kind as u8) << 16 | u64::from(self.value) << 24;
-        let words = [
-            u64::from(self.device.0) | (u64::from(self.generation) | kind_and_value) << 32,
-            u64::from(self.session) | u64::from(self.sequence) << 32,
-            self.reference_height,
-        ];
         let mut bytes = [0; INPUT_HEADER_BYTES];
-        for (chunk, word) in bytes.as_chunks_mut().0.iter_mut().zip(words) {
+        for (chunk, word) in bytes.as_chunks_mut().0.iter_mut().zip(self.to_words()) {
             *chunk = word.to_le_bytes();
         }
         bytes

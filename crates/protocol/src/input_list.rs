@@ -1,6 +1,6 @@
 //! Many inputs in one buffer, so that a list needs no allocation per payload.
 
-use crate::{DeviceId, INPUT_HEADER_BYTES, Input, InputHeader, InputKind, InputRef};
+use crate::{HeaderWords, INPUT_HEADER_BYTES, Input, InputHeader, InputRef};
 
 /// A list of inputs in the form that an input set's digest covers: each header's encoding, and for
 /// a request or a command the payload's length in 2 bytes and the payload.
@@ -43,7 +43,7 @@ impl InputList {
     #[inline]
     pub fn push(&mut self, input: InputRef<'_>) {
         self.bytes.extend_from_slice(&input.header.to_bytes());
-        if input.header.kind.max_payload_bytes() > 0 {
+        if input.header.kind.has_payload() {
             let length = input.payload.len() as u16;
             self.bytes.extend_from_slice(&length.to_le_bytes());
             (self.bytes).extend_from_slice(&input.payload[..length.into()]);
@@ -134,21 +134,17 @@ impl<'a> InputRecord<'a> {
         }
     }
 
+    /// See [`InputHeader::to_words`].
+    #[inline]
+    pub fn get_header_words(self) -> HeaderWords {
+        std::array::from_fn(|index| u64::from_le_bytes(self.header.as_chunks().0[index]))
+    }
+
     /// Decodes the input.
     #[inline]
     pub fn to_input(self) -> InputRef<'a> {
-        let read_word = |index: usize| u64::from_le_bytes(self.header.as_chunks().0[index]);
-        let (fields, position, reference_height) = (read_word(0), read_word(1), read_word(2));
         InputRef {
-            header: InputHeader {
-                device: DeviceId(fields as u32),
-                generation: (fields >> 32) as u16,
-                kind: InputKind::from_low_bits((fields >> 48) as u8),
-                value: (fields >> 56) as u8,
-                session: position as u32,
-                sequence: (position >> 32) as u32,
-                reference_height,
-            },
+            header: InputHeader::from_words(self.get_header_words()),
             payload: self.tail.get(size_of::<u16>()..).unwrap_or_default(),
         }
     }
@@ -165,7 +161,7 @@ impl<'a> Iterator for InputRecords<'a> {
     fn next(&mut self) -> Option<Self::Item> {
         let (header, mut rest) = self.0.split_first_chunk()?;
         let mut record = InputRecord { header, tail: &[] };
-        if record.to_input().header.kind.max_payload_bytes() > 0 {
+        if record.to_input().header.kind.has_payload() {
             let length = usize::from(u16::from_le_bytes(*rest.first_chunk()?));
             record.tail = rest.split_off(..size_of::<u16>() + length)?;
         }

@@ -42,8 +42,8 @@ pub use ids::{
 };
 pub use inheritance::{Ancestor, Inheritance};
 pub use input::{
-    INPUT_HEADER_BYTES, Input, InputError, InputHeader, InputKind, InputRef, InputVersion,
-    LayoutTag, MAX_COMMAND_BYTES, MAX_REQUEST_BYTES, REPORT_CHANGED_FLAG,
+    HeaderWords, INPUT_HEADER_BYTES, Input, InputError, InputHeader, InputKind, InputRef,
+    InputVersion, LayoutTag, MAX_COMMAND_BYTES, MAX_REQUEST_BYTES, REPORT_CHANGED_FLAG,
     REPORT_CLEAR_AFTER_OCCUPIED, REPORT_STATE_MASK, REQUEST_TRAILER_FLAG, get_layout_tag,
 };
 pub use input_list::{InputList, InputRecord, InputRecords};

@@ -105,7 +105,7 @@ pub(crate) fn write_inputs<'a>(
             ];
             columns.set_row(row_count, row);
             (previous_device, row_count) = (header.device.0, row_count + 1);
-            if header.kind.max_payload_bytes() > 0 {
+            if header.kind.has_payload() {
                 write_payload(&mut payloads, payload);
             }
         }
@@ -149,17 +149,16 @@ pub(crate) fn read_inputs(
                 reference_height: time,
             };
             check_header(&header)?;
-            match header.kind.max_payload_bytes() {
-                0 => headers[index] = header.to_bytes(),
-                max_length => {
-                    if run_start < index {
-                        inputs.extend_headers(&headers[run_start..index]);
-                    }
-                    run_start = index + 1;
-                    let payload = read_payload(reader, max_length, &mut payload)?;
-                    inputs.push(InputRef { header, payload });
-                }
+            if !header.kind.has_payload() {
+                headers[index] = header.to_bytes();
+                continue;
             }
+            if run_start < index {
+                inputs.extend_headers(&headers[run_start..index]);
+            }
+            run_start = index + 1;
+            let payload = read_payload(reader, header.kind.max_payload_bytes(), &mut payload)?;
+            inputs.push(InputRef { header, payload });
         }
         inputs.extend_headers(&headers[run_start..row_count]);
     }
@@ -186,9 +185,8 @@ fn write_payload(output: &mut Vec<u8>, payload: &[u8]) {
             write_varint(output, encode_zigzag(u64::wrapping_sub(word, previous)));
             previous = word;
         }
-        let mut padded = [0; 8];
-        padded[..suffix.len()].copy_from_slice(suffix);
-        write_varint(output, u64::from_le_bytes(padded));
+        let suffix_value = (suffix.iter()).rfold(0, |value, &byte| value << 8 | u64::from(byte));
+        write_varint(output, suffix_value);
         if output.len() - start <= payload.len() {
             return;
         }
@@ -198,7 +196,8 @@ fn write_payload(output: &mut Vec<u8>, payload: &[u8]) {
     output.extend_from_slice(payload);
 }
 
-#[inline]
+/// It is not inlined, so that the loop over reports keeps its values in registers.
+#[inline(never)]
 fn read_payload<'a, 'b: 'a>(
     reader: &mut Reader<'b>,
     max_length: usize,

@@ -6,7 +6,8 @@
 use std::hash::{BuildHasher, Hasher};
 use vumara_protocol::prefetch::{PREFETCH_DISTANCE, prefetch_item};
 use vumara_protocol::{
-    InputHeader, InputKind, InputList, InputRef, MATCH_QUORUM, ReplicaId, ReplicaMask,
+    HeaderWords, InputHeader, InputKind, InputList, InputRecord, InputRef, MATCH_QUORUM, ReplicaId,
+    ReplicaMask,
 };
 
 const MIN_BUCKET_COUNT: usize = 1 << 10;
@@ -14,8 +15,9 @@ const MIN_BUCKET_COUNT: usize = 1 << 10;
 const INDEX_BITS: u32 = 31;
 
 #[derive(Clone, Copy, Debug)]
+#[repr(align(32))]
 struct Listing {
-    header: InputHeader,
+    header: HeaderWords,
     payload_offset: u32,
     payload_length: u16,
     owners: ReplicaMask,
@@ -25,7 +27,7 @@ impl Listing {
     #[inline]
     fn get_input<'a>(&self, payloads: &'a [u8]) -> InputRef<'a> {
         InputRef {
-            header: self.header,
+            header: InputHeader::from_words(self.header),
             payload: &payloads[self.payload_offset as usize..][..self.payload_length.into()],
         }
     }
@@ -89,7 +91,9 @@ impl Listings {
             listing.owners.len() < MATCH_QUORUM && listing.owners.contains(owner)
         };
         let unmatched = self.listings.iter().filter(is_unmatched);
-        unmatched.map(|listing| listing.header).collect()
+        unmatched
+            .map(|listing| InputHeader::from_words(listing.header))
+            .collect()
     }
 
     /// Returns the inputs that got their third listing since the last call: the newest per slot, in
@@ -116,9 +120,10 @@ impl Listings {
             inputs.push(newest);
             for key in &keys[1..] {
                 let listing = &mut self.listings[get_index(key)];
-                if recounts_displaced && !is_superseded(&listing.header, &newest.header) {
+                let header = InputHeader::from_words(listing.header);
+                if recounts_displaced && !is_superseded(&header, &newest.header) {
                     listing.owners = ReplicaMask::default();
-                    displaced.push(listing.header);
+                    displaced.push(header);
                 }
             }
         }
@@ -131,14 +136,20 @@ impl Listings {
         self.reserve_buckets(inputs.len());
         let mask = self.buckets.len() - 1;
         let mut hashes = std::mem::take(&mut self.hashes);
-        hashes.clear();
-        hashes.extend(inputs.iter().map(|input| self.hash_input(input)));
+        hashes.resize(inputs.len(), 0);
+        for (hash, input) in hashes.iter_mut().zip(inputs.iter_records()) {
+            *hash = self.hash_input(input);
+        }
         for hash in hashes.iter().take(PREFETCH_DISTANCE) {
             prefetch_item(&self.buckets, *hash as usize & mask);
         }
-        for (index, (input, hash)) in inputs.iter().zip(&hashes).enumerate() {
+        for (index, (input, hash)) in inputs.iter_records().zip(&hashes).enumerate() {
             if let Some(later_hash) = hashes.get(index + PREFETCH_DISTANCE) {
                 prefetch_item(&self.buckets, *later_hash as usize & mask);
+            }
+            if let Some(later_hash) = hashes.get(index + PREFETCH_DISTANCE / 2) {
+                let number = self.buckets[*later_hash as usize & mask].number;
+                prefetch_item(&self.listings, number.saturating_sub(1) as usize);
             }
             let mut position = *hash as usize & mask;
             loop {
@@ -151,7 +162,7 @@ impl Listings {
                     let owners = &mut self.listings[index as usize].owners;
                     if owners.insert(owner) && owners.len() == MATCH_QUORUM {
                         self.matches
-                            .push(input.header.slot() << INDEX_BITS | u64::from(index));
+                            .push(input.to_input().header.slot() << INDEX_BITS | u64::from(index));
                     }
                     break;
                 }
@@ -162,24 +173,23 @@ impl Listings {
     }
 
     #[inline]
-    fn hash_input(&self, input: InputRef<'_>) -> u32 {
+    fn hash_input(&self, input: InputRecord<'_>) -> u32 {
         let mut hasher = self.hash_state.build_hasher();
-        for word in input.header.to_bytes().as_chunks().0 {
-            hasher.write_u64(u64::from_le_bytes(*word));
-        }
-        if !input.payload.is_empty() {
-            hasher.write(input.payload);
+        (input.get_header_words().into_iter()).for_each(|word| hasher.write_u64(word));
+        let payload = input.to_input().payload;
+        if !payload.is_empty() {
+            hasher.write(payload);
         }
         (hasher.finish() >> 32) as u32
     }
 
     #[inline]
-    fn is_equal(&self, index: u32, input: InputRef<'_>) -> bool {
-        let listing = &self.listings[index as usize];
-        listing.header == input.header
-            && usize::from(listing.payload_length) == input.payload.len()
-            && (input.payload.is_empty()
-                || listing.get_input(&self.payloads).payload == input.payload)
+    fn is_equal(&self, index: u32, input: InputRecord<'_>) -> bool {
+        let (listing, payload) = (&self.listings[index as usize], input.to_input().payload);
+        let words = listing.header.into_iter().zip(input.get_header_words());
+        words.fold(0, |bits, (first, second)| bits | first ^ second) == 0
+            && usize::from(listing.payload_length) == payload.len()
+            && (payload.is_empty() || listing.get_input(&self.payloads).payload == payload)
     }
 
     #[inline]
@@ -188,14 +198,15 @@ impl Listings {
         position: usize,
         hash: u32,
         owner: ReplicaId,
-        input: InputRef<'_>,
+        record: InputRecord<'_>,
     ) {
+        let input = record.to_input();
         // The set limits keep a period's payloads below 4 GiB.
         let Ok(payload_offset) = u32::try_from(self.payloads.len()) else {
             return;
         };
         self.listings.push(Listing {
-            header: input.header,
+            header: record.get_header_words(),
             payload_offset,
             payload_length: input.payload.len() as u16,
             owners: ReplicaMask::of(owner),

@@ -110,6 +110,7 @@ impl Pool {
         {
             if let Some(later_slot) = self.arrivals.get_slot(PREFETCH_DISTANCE) {
                 self.prefetch_entry(later_slot);
+                self.queues[Queue::Admitted as usize].prefetch_slot(later_slot);
             }
             let entry = self.get_entry(slot);
             entry.replace_flag(Flag::HasPosition, false);

@@ -1,5 +1,7 @@
 //! A set of pool slots that yields its members in ascending order.
 
+use vumara_protocol::prefetch::prefetch_item;
+
 const WORD_BITS: usize = u64::BITS as usize;
 
 /// One bit per slot.
@@ -31,7 +33,12 @@ impl SlotSet {
         self.length
     }
 
-    /// Adds `slot`, which is no member. No branch depends on its word, so cache misses overlap.
+    #[inline]
+    pub(super) fn prefetch_slot(&self, slot: usize) {
+        prefetch_item(&self.words, slot / WORD_BITS);
+    }
+
+    /// Adds `slot`, which is no member.
     #[inline]
     pub(super) fn insert(&mut self, slot: usize) {
         let index = slot / WORD_BITS;
