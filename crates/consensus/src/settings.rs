@@ -98,7 +98,7 @@ impl Settings {
 pub struct Limits {
     /// The most inputs that this replica lists in one set.
     pub max_set_inputs: usize,
-    /// The most payload bytes that it lists in one set.
+    /// The most bytes of packed payloads that it lists in one set.
     pub max_set_payload_bytes: usize,
     /// The longest encoded set that it takes from a peer, whose roster may have doubled.
     pub max_set_bytes: usize,

@@ -52,6 +52,19 @@ impl PackedInputs {
         Self { bytes }
     }
 
+    /// Returns the length of the encoding of `payload`, for a kind that has one.
+    #[inline]
+    pub fn measure_payload(payload: &[u8]) -> usize {
+        let measure_varint = |value: u64| (value | 1).ilog2() as usize / 7 + 1;
+        let word_list_length = split_word_list(payload).map(|list| {
+            1 + measure_varint(list.get_form())
+                + list.iter_differences().map(measure_varint).sum::<usize>()
+                + measure_varint(list.get_suffix_value())
+        });
+        (word_list_length.filter(|length| *length <= payload.len()))
+            .unwrap_or(measure_varint(2 * payload.len() as u64) + payload.len())
+    }
+
     /// Returns the number of inputs that the encoding states.
     pub fn get_input_count(&self) -> Result<usize, DecodeError> {
         Reader(&self.bytes).read_varint("input_count")
@@ -165,28 +178,53 @@ pub(crate) fn read_inputs(
     Ok(())
 }
 
-/// The first byte, the words and the suffix of a payload that fits the second form.
-type WordList<'a> = (u8, &'a [[u8; 4]], &'a [u8]);
+/// A payload that fits the second form.
+struct WordList<'a> {
+    first_byte: u8,
+    words: &'a [[u8; 4]],
+    suffix: &'a [u8],
+}
 
+impl WordList<'_> {
+    #[inline]
+    fn get_form(&self) -> u64 {
+        (2 * (16 * self.words.len() + self.suffix.len()) + 1) as u64
+    }
+
+    #[inline]
+    fn iter_differences(&self) -> impl Iterator<Item = u64> {
+        let mut previous = 0;
+        self.words.iter().map(move |&bytes| {
+            let word = u64::from(u32::from_le_bytes(bytes));
+            encode_zigzag(word.wrapping_sub(std::mem::replace(&mut previous, word)))
+        })
+    }
+
+    #[inline]
+    fn get_suffix_value(&self) -> u64 {
+        (self.suffix.iter()).rfold(0, |value, &byte| value << 8 | u64::from(byte))
+    }
+}
+
+#[inline]
 fn split_word_list(payload: &[u8]) -> Option<WordList<'_>> {
     let mut reader = Reader(payload);
     let (first_byte, count) = (reader.read_u8().ok()?, reader.read_u32().ok()?);
     let words = reader.read_slice((count as usize).checked_mul(4)?).ok()?;
-    (reader.0.len() <= 8).then_some((first_byte, words.as_chunks().0, reader.0))
+    (reader.0.len() <= 8).then_some(WordList {
+        first_byte,
+        words: words.as_chunks().0,
+        suffix: reader.0,
+    })
 }
 
 fn write_payload(output: &mut Vec<u8>, payload: &[u8]) {
     let start = output.len();
-    if let Some((first_byte, words, suffix)) = split_word_list(payload) {
-        write_varint(output, (2 * (16 * words.len() + suffix.len()) + 1) as u64);
-        output.push(first_byte);
-        let mut previous = 0u64;
-        for word in words.iter().map(|&word| u32::from_le_bytes(word).into()) {
-            write_varint(output, encode_zigzag(u64::wrapping_sub(word, previous)));
-            previous = word;
-        }
-        let suffix_value = (suffix.iter()).rfold(0, |value, &byte| value << 8 | u64::from(byte));
-        write_varint(output, suffix_value);
+    if let Some(list) = split_word_list(payload) {
+        write_varint(output, list.get_form());
+        output.push(list.first_byte);
+        (list.iter_differences()).for_each(|difference| write_varint(output, difference));
+        write_varint(output, list.get_suffix_value());
         if output.len() - start <= payload.len() {
             return;
         }

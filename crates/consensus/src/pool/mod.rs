@@ -74,6 +74,8 @@ pub(crate) struct Pool {
     urgent_turns: VecDeque<(u64, Vec<u32>)>,
     /// The reports that were dropped, or that a newer one replaced, before they were listed.
     pub(crate) shed_count: u64,
+    /// The inputs without priority that got their turn with the last set.
+    pub(crate) admitted_count: usize,
 }
 
 impl Pool {
@@ -92,6 +94,7 @@ impl Pool {
             turns: Default::default(),
             urgent_turns: VecDeque::new(),
             shed_count: 0,
+            admitted_count: 0,
         };
         pool.grow_to(roster.device_count() as usize);
         pool
@@ -113,6 +116,11 @@ impl Pool {
     /// The number of inputs that wait to be listed.
     pub(crate) fn count_waiting(&self) -> usize {
         self.arrived_count + self.queues.iter().map(SlotSet::len).sum::<usize>()
+    }
+
+    /// The number of inputs without priority that wait for their turn.
+    pub(crate) fn count_arrived(&self) -> usize {
+        self.arrived_count
     }
 
     #[inline]

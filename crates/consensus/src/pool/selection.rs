@@ -140,6 +140,7 @@ impl Pool {
             self.shed_runs
                 .push_back((budget.shedding_end + SHED_DURATION, shed_slots.into()));
         }
+        self.admitted_count = slots.len();
         if is_shared {
             self.turns[0].push_back((tick, slots));
         }
@@ -267,7 +268,10 @@ impl Pool {
         });
         for &slot in candidates {
             let id = self.get_entry(slot as usize).payload;
-            if let Some(remainder) = payload_budget.checked_sub(self.payloads.get(id).len()) {
+            // The limit of a set follows the packed length of recent ones, so it could not grow if
+            // this counted the longer unpacked payloads.
+            let length = id.map_or(0, |_| PackedInputs::measure_payload(self.payloads.get(id)));
+            if let Some(remainder) = payload_budget.checked_sub(length) {
                 payload_budget = remainder;
                 self.set_state(slot as usize, State::Listed);
                 self.get_entry(slot as usize).listed_period = get_period(tick);

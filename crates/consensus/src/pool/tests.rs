@@ -577,3 +577,33 @@ fn resend_of_an_ordered_open_locks_no_device_out() {
     pool.add_inputs(&valid.to_vec().into(), PERIOD_TICKS);
     assert_eq!(take_inputs(&mut pool, PERIOD_TICKS + 1), valid);
 }
+
+/// A path packs to a quarter of its length.
+#[test]
+fn sets_of_requests_double_until_the_backlog_is_gone() {
+    let roster = DeviceRoster {
+        sensor_count: 600_000,
+        train_count: 40_000,
+        ..DeviceRoster::EMPTY
+    };
+    let words = (0..30u32).flat_map(|index| (1_000 + index).to_le_bytes());
+    let path = Vec::from_iter([1, 30, 0, 0, 0].into_iter().chain(words));
+    let requests = (600_000..610_000)
+        .map(|device| Input::new(create_input(device, InputKind::Request, 1, 1).header, &path));
+    let (mut pool, mut sizes) = (
+        Pool::new(roster, Limits::new(&roster), None),
+        SetSizes::default(),
+    );
+    pool.add_inputs(&Vec::from_iter(requests).into(), 0);
+    for tick in 0..4 {
+        let budget = SetBudget {
+            input_count: sizes.get_max_input_count(),
+            byte_count: sizes.get_max_byte_count(),
+            ..BUDGET
+        };
+        let set = create_set(0, &take_inputs_within(&mut pool, tick, budget));
+        assert!(!sizes.is_padded(&set), "tick={tick}");
+        sizes.record_sets([&set; 3].into_iter());
+    }
+    assert_eq!(pool.count_waiting(), 0);
+}

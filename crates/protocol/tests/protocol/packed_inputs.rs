@@ -75,6 +75,15 @@ proptest! {
     }
 
     #[test]
+    fn measured_payload_is_what_packing_adds(inputs in generate_inputs()) {
+        for input in inputs.iter().filter(|input| input.header.kind.has_payload()) {
+            let [length, empty_length] = [input.payload(), &[]]
+                .map(|payload| pack_inputs(&[Input::new(input.header, payload)]).bytes.len());
+            prop_assert_eq!(PackedInputs::measure_payload(input.payload()), length - empty_length + 1);
+        }
+    }
+
+    #[test]
     fn a_corrupted_encoding_is_refused_or_yields_ascending_slots(
         inputs in generate_inputs(),
         edits in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 40),
