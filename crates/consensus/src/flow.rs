@@ -1,14 +1,19 @@
 //! The values that a replica's receipts give to devices.
 
 use crate::lister::Lister;
-use crate::{MILLISECOND, Micros};
+use crate::{MILLISECOND, Micros, SECOND};
 
 /// The lowest [`FlowStatus::report_share`], so that no sensor falls silent.
 const MIN_REPORT_SHARE: u8 = 16;
-/// Under overload, the share falls linearly between these ages of the oldest waiting report. At the
-/// second, the pool sets reports aside.
-const FULL_SHARE_AGE: Micros = 150 * MILLISECOND;
-const MIN_SHARE_AGE: Micros = 650 * MILLISECOND;
+/// A backlog whose oldest report is younger than this is only a burst.
+const MIN_BACKLOG_AGE: Micros = 150 * MILLISECOND;
+/// While reports are throttled, the share is full up to this predicted wait of a new report.
+const FULL_SHARE_WAIT: Micros = 100 * MILLISECOND;
+/// Beyond that it halves with each such time. The gain of the loop is then the same at any overload,
+/// and the loop is stable while devices react within about twice this time.
+const HALVING_WAIT: Micros = 100 * MILLISECOND;
+/// The rate of admission is averaged over about this long.
+const RATE_AVERAGING_TIME: Micros = 500 * MILLISECOND;
 
 /// How long inputs now take, and how many unchanged reports the cluster accepts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,29 +44,81 @@ impl Lister {
         let shed_age = get_age(self.pool.find_oldest_shed_time());
         FlowStatus {
             delay: queue_age.max(shed_age) + get_age(self.window.find_oldest_listing_time()),
-            report_share: match self.is_overloaded() {
-                true => compute_report_share(queue_age),
-                false => u8::MAX,
-            },
-            has_backlog: queue_age > FULL_SHARE_AGE || self.is_overloaded(),
+            report_share: self.throttle.compute_share(self.pool.count_arrived()),
+            has_backlog: queue_age > MIN_BACKLOG_AGE || self.is_overloaded(),
         }
     }
 }
 
-/// It has no memory, so the replicas' shares cannot drift apart.
-fn compute_report_share(queue_age: Micros) -> u8 {
-    let excess = queue_age.clamp(FULL_SHARE_AGE, MIN_SHARE_AGE) - FULL_SHARE_AGE;
-    let range = Micros::from(u8::MAX - MIN_REPORT_SHARE);
-    u8::MAX - (excess * range / (MIN_SHARE_AGE - FULL_SHARE_AGE)) as u8
+/// Chooses the report share. A skipped report waits for its successor, and so misses the deadline.
+/// So throttling starts only when the pool sheds reports, and it lasts as long as the overload.
+#[derive(Debug, Default)]
+pub(crate) struct Throttle {
+    pub(crate) is_active: bool,
+    /// The recent mean of the reports that got their turn.
+    admissions_per_s: u64,
+}
+
+impl Throttle {
+    /// Records a set that covers `interval`.
+    pub(crate) fn record_set(&mut self, interval: Micros, admitted_count: usize) {
+        self.admissions_per_s = (self.admissions_per_s * RATE_AVERAGING_TIME
+            + admitted_count as u64 * SECOND)
+            / (RATE_AVERAGING_TIME + interval);
+    }
+
+    /// Uses the wait of a new report. The age of the oldest would lag by that wait, and oscillate.
+    fn compute_share(&self, queue_length: usize) -> u8 {
+        if !self.is_active {
+            return u8::MAX;
+        }
+        let wait = queue_length as u64 * SECOND / self.admissions_per_s.max(1);
+        let excess = wait.saturating_sub(FULL_SHARE_WAIT);
+        let share = u64::from(u8::MAX) >> (excess / HALVING_WAIT).min(u8::BITS.into());
+        let share = share - share * (excess % HALVING_WAIT) / (2 * HALVING_WAIT);
+        (share as u8).max(MIN_REPORT_SHARE)
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::collections::VecDeque;
+
+    /// Devices offer `factor` times the capacity, and follow the share 100 ms late.
+    #[test]
+    fn throttled_queue_neither_empties_nor_reaches_the_age_of_shedding() {
+        const INTERVAL: Micros = 10 * MILLISECOND;
+        const CAPACITY: usize = 1_000;
+        for factor in [2, 4, 12] {
+            let mut throttle = Throttle {
+                is_active: true,
+                ..Throttle::default()
+            };
+            let (mut shares, mut queue_length) = (VecDeque::from([u8::MAX; 10]), 0);
+            for step in 0..1_000 {
+                queue_length += factor * CAPACITY * usize::from(shares.pop_front().unwrap()) / 255;
+                let admitted_count = queue_length.min(CAPACITY);
+                queue_length -= admitted_count;
+                throttle.record_set(INTERVAL, admitted_count);
+                shares.push_back(throttle.compute_share(queue_length));
+                assert!(
+                    step < 700 || (10 * CAPACITY..50 * CAPACITY).contains(&queue_length),
+                    "factor={factor} step={step} queue_length={queue_length}"
+                );
+            }
+        }
+    }
 
     #[test]
-    fn the_share_falls_with_the_age_of_the_queue() {
-        let shares = [0, 150, 400, 650, 60_000].map(|ms| compute_report_share(ms * MILLISECOND));
-        assert_eq!(shares, [255, 255, 136, 16, 16]);
+    fn share_is_full_unless_the_throttle_is_active() {
+        let mut throttle = Throttle::default();
+        assert_eq!(throttle.compute_share(usize::from(u16::MAX)), u8::MAX);
+        throttle.is_active = true;
+        assert_eq!(throttle.compute_share(0), u8::MAX);
+        assert_eq!(
+            throttle.compute_share(usize::from(u16::MAX)),
+            MIN_REPORT_SHARE
+        );
     }
 }

@@ -1,5 +1,6 @@
 //! Decides which inputs this replica lists in each tick, and lists them again if they did not count.
 
+use crate::flow::Throttle;
 use crate::ledger::AppliedTick;
 use crate::listing_window::{ListingWindow, SetBudget};
 use crate::message::InputSet;
@@ -17,6 +18,7 @@ pub(crate) struct Lister {
     pub(crate) window: ListingWindow,
     pub(crate) set_sizes: SetSizes,
     pub(crate) saturation: Saturation,
+    pub(crate) throttle: Throttle,
     listed_at: Micros,
     listed_tick: u64,
     /// The last applied tick that counted this replica's set.
@@ -43,6 +45,7 @@ impl Lister {
             window: ListingWindow::default(),
             set_sizes: SetSizes::default(),
             saturation: Saturation::new(Limits::new(&roster).max_set_inputs),
+            throttle: Throttle::default(),
             listed_at: 0,
             listed_tick: 0,
             included_tick: 0,
@@ -54,7 +57,7 @@ impl Lister {
     }
 
     pub(crate) fn is_overloaded(&self) -> bool {
-        self.backlog_duration >= SECOND
+        self.backlog_duration >= SECOND || self.throttle.is_active
     }
 
     /// Returns how long ago an input without priority must have arrived to fit into this replica's
@@ -124,7 +127,7 @@ impl Lister {
             input_count: burst_count.min(self.set_sizes.get_max_input_count()),
             byte_count: self.set_sizes.get_max_byte_count(),
             // Bursts would fill a saturated link's queue faster than the hop bound follows, and split ticks.
-            admission_count: match self.is_overloaded() {
+            admission_count: match self.is_overloaded() && self.window.compute_room(now).is_some() {
                 true => self.window.compute_mean_count(interval),
                 false => burst_count,
             },
@@ -141,6 +144,9 @@ impl Lister {
         let has_backlog = self.backlog_duration > 0 || self.pool.find_oldest_shed_time().is_some();
         let input_count = inputs.get_input_count().unwrap_or(0) as u64;
         (self.saturation).record_set(interval, input_count, has_backlog);
+        self.throttle.record_set(interval, self.pool.admitted_count);
+        self.throttle.is_active = self.saturation.is_saturated()
+            && (self.throttle.is_active || self.pool.find_oldest_shed_time().is_some());
         let shed_count = std::mem::take(&mut self.pool.shed_count);
         self.shed_count += if self.is_overloaded() { shed_count } else { 0 };
         inputs

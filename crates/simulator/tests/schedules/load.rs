@@ -142,7 +142,7 @@ fn lifts_without_a_serial_keep_the_deadline_in_an_overload_of_the_links() {
 }
 
 /// Runs single-core replicas just under their capacity, except for 4 s at `peak_factor` times that.
-fn check_recovery_near_capacity(seed: u64, peak_factor: u64) {
+fn check_recovery_near_capacity(seed: u64, peak_factor: u64, load_resend_timeout_us: Option<u64>) {
     const REPORTS_PER_S: u64 = 94_000;
     let mut cluster = Cluster::start(Config {
         seed,
@@ -150,7 +150,7 @@ fn check_recovery_near_capacity(seed: u64, peak_factor: u64) {
         has_single_core: true,
         is_overloaded: true,
         spare_block_count: 2 * REPORTS_PER_S as u32,
-
+        load_resend_timeout_us,
         ..create_site_config(20, &[])
     });
     let mut measure_wait = |factor: u64, duration_ms| {
@@ -176,16 +176,22 @@ fn check_recovery_near_capacity(seed: u64, peak_factor: u64) {
 
 /// See `journal/bugs/bug-overload-persists-near-capacity.md`.
 #[test]
-#[should_panic(expected = "the overload persists")]
 fn load_near_the_capacity_keeps_the_deadline_after_an_overload() {
     for seed in 1..6 {
-        check_recovery_near_capacity(seed, 2);
+        check_recovery_near_capacity(seed, 2, None);
     }
+}
+
+/// Its resends take the spare processor time.
+#[test]
+#[should_panic(expected = "the overload persists")]
+fn load_that_ignores_receipts_keeps_the_deadline_after_an_overload() {
+    check_recovery_near_capacity(0, 2, Some(500 * MILLISECOND));
 }
 
 #[test]
 fn load_near_the_capacity_keeps_the_deadline_without_an_overload() {
-    check_recovery_near_capacity(0, 1);
+    check_recovery_near_capacity(0, 1, None);
 }
 
 /// Until C has executed the proposal, it does not know the keys of ticks that are 2,048 later.
