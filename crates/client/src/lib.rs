@@ -18,8 +18,6 @@ mod monitor;
 mod network;
 mod permission;
 mod rate_limit;
-mod renewal_delay;
-mod report_schedule;
 mod resends;
 mod sensor;
 mod session;

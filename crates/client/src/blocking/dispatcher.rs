@@ -1,0 +1,186 @@
+//! The blocking client for one dispatcher.
+
+use std::time::Duration;
+
+use vumara_authority::{Command, CommandReply, Detection};
+use vumara_change::{ClusterCommand, ClusterReply, Link};
+use vumara_protocol::DeviceKeys;
+
+use crate::{DeviceHandle, DispatcherHandle, Micros, Ticket, read_monotonic_us};
+
+use super::{Certified, ClientError, Driver, ServiceConfig, compute_deadline};
+
+/// The time between the queries of a dispatcher whose client is warming up.
+const QUERY_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Returns whether `reply` answers a query, and might differ if more reports were provably fresh.
+fn may_lack_reports(reply: &CommandReply) -> bool {
+    match reply {
+        CommandReply::Block { detection, .. } => *detection == Detection::Unknown,
+        CommandReply::Restriction { summary, .. } => !summary.is_in_force,
+        CommandReply::Restrictions { entries, .. } => entries.iter().any(|it| !it.is_in_force),
+        CommandReply::Reasons { entries, .. } => entries.iter().any(|it| !it.summary.is_in_force),
+        CommandReply::RestrictionDetails { entries, .. } => {
+            entries.iter().any(|it| !it.summary.is_in_force)
+        }
+        _ => false,
+    }
+}
+
+/// One dispatcher on its own connections.
+pub struct DispatcherClient {
+    driver: Driver,
+    dispatcher: DispatcherHandle,
+    /// The command whose call timed out.
+    unanswered_ticket: Option<Ticket>,
+    /// The newest command and the time of its first call, if it was sent before a working sensor
+    /// had to report.
+    early_query: Option<(Command, Micros)>,
+}
+
+impl DispatcherClient {
+    /// Opens a session, which fences every earlier client of this dispatcher.
+    pub fn connect(
+        config: &ServiceConfig,
+        keys: DeviceKeys,
+        timeout: Duration,
+    ) -> Result<Self, ClientError> {
+        let (mut driver, id) = (Driver::new(config, &config.layout_digest)?, keys.device);
+        driver.wait_for_roster(id, timeout)?;
+        let dispatcher = driver.client.add_dispatcher(driver.group, keys)?;
+        driver.open_session(id, DeviceHandle::Dispatcher(dispatcher), timeout)?;
+        Ok(Self {
+            driver,
+            dispatcher,
+            unanswered_ticket: None,
+            early_query: None,
+        })
+    }
+
+    /// Calls [`Client::backdate_commands`](crate::Client::backdate_commands) with a value of [`read_monotonic_us`]. A program whose
+    /// user decides before [`Self::connect`] must call this directly after it.
+    pub fn backdate_commands(&mut self, decided_us: Option<Micros>) {
+        (self.driver.client).backdate_commands(read_monotonic_us(), self.dispatcher, decided_us);
+    }
+
+    /// Sends `command` and waits for its reply. After a timeout the command may still take effect,
+    /// and no other can be sent until [`Self::resume_command`] has returned its reply.
+    ///
+    /// While the client [is warming up](crate::Client::is_warming_up), a query that shows a block as
+    /// `Unknown`, or a closure as not in force, is repeated until the sensors have had time to report.
+    /// `timeout` applies to each query.
+    pub fn send_command(
+        &mut self,
+        command: &Command,
+        timeout: Duration,
+    ) -> Result<Certified<CommandReply>, ClientError> {
+        self.execute_command(command, read_monotonic_us(), timeout)
+    }
+
+    /// Like [`Self::send_command`], but never repeats a query, so it waits for no sensor.
+    pub fn send_command_once(
+        &mut self,
+        command: &Command,
+        timeout: Duration,
+    ) -> Result<Certified<CommandReply>, ClientError> {
+        let client = &mut self.driver.client;
+        let ticket = client.send_command(read_monotonic_us(), self.dispatcher, command)?;
+        self.early_query = None;
+        self.wait_for_reply(ticket, timeout)
+    }
+
+    fn execute_command(
+        &mut self,
+        command: &Command,
+        called_us: Micros,
+        timeout: Duration,
+    ) -> Result<Certified<CommandReply>, ClientError> {
+        let send = |console: &mut Self| {
+            let (now, client) = (read_monotonic_us(), &mut console.driver.client);
+            let ticket = client.send_command(now, console.dispatcher, command)?;
+            let is_early_query =
+                client.is_warming_up(now) && now < called_us + client.get_heights().span_us;
+            console.early_query = is_early_query.then(|| (command.clone(), called_us));
+            console.wait_for_reply(ticket, timeout)
+        };
+        self.repeat_while_warming_up(timeout, send, may_lack_reports)
+    }
+
+    /// Repeats the query `send` while its reply `is_unknown` only because the client may be too new.
+    /// With a `report_max_age_ms` close to the interval that never ends, so the repetitions stop
+    /// after the longer of `timeout` and one warm-up.
+    pub(crate) fn repeat_while_warming_up<T>(
+        &mut self,
+        timeout: Duration,
+        mut send: impl FnMut(&mut Self) -> Result<Certified<T>, ClientError>,
+        is_unknown: impl Fn(&T) -> bool,
+    ) -> Result<Certified<T>, ClientError> {
+        let (started_us, deadline) = (read_monotonic_us(), compute_deadline(timeout));
+        loop {
+            let (now, client) = (read_monotonic_us(), &self.driver.client);
+            let is_last = !client.is_warming_up(now)
+                || now >= deadline.max(started_us + client.get_heights().span_us);
+            let answer = send(self)?;
+            if is_last || !is_unknown(&answer.reply) {
+                return Ok(answer);
+            }
+            std::thread::sleep(QUERY_RETRY_INTERVAL);
+        }
+    }
+
+    /// Sends a command about the cluster itself, and waits for its reply. After a timeout, connect
+    /// again: [`ClusterCommand::ShowConfiguration`] then tells whether a change was applied.
+    pub fn send_cluster_command(
+        &mut self,
+        command: &ClusterCommand,
+        timeout: Duration,
+    ) -> Result<Certified<ClusterReply>, ClientError> {
+        let client = &mut self.driver.client;
+        let ticket = client.send_cluster_command(read_monotonic_us(), self.dispatcher, command)?;
+        self.driver.wait_for_reply(ticket, timeout)
+    }
+
+    /// Returns the number of the newest configuration whose link the client has verified.
+    pub fn get_configuration_number(&self) -> u32 {
+        self.driver.client.get_cluster().configuration_number
+    }
+
+    /// Returns the `permission_lifetime_ms` of configuration `number`, if the client has received its link.
+    pub fn find_permission_lifetime_ms(&self, number: u32) -> Option<u64> {
+        self.driver.client.find_permission_lifetime_ms(number)
+    }
+
+    /// Returns [`Client::get_link`](crate::Client::get_link).
+    pub fn get_link(&self) -> Option<&Link> {
+        self.driver.client.get_link()
+    }
+
+    /// Continues to wait for the command that timed out. Returns `None` if there is none. A query
+    /// is repeated as by [`Self::send_command`].
+    pub fn resume_command(
+        &mut self,
+        timeout: Duration,
+    ) -> Result<Option<Certified<CommandReply>>, ClientError> {
+        let Some(ticket) = self.unanswered_ticket else {
+            return Ok(None);
+        };
+        let answer = self.wait_for_reply(ticket, timeout)?;
+        match self.early_query.take() {
+            Some((query, called_us)) if may_lack_reports(&answer.reply) => {
+                self.execute_command(&query, called_us, timeout)
+            }
+            _ => Ok(answer),
+        }
+        .map(Some)
+    }
+
+    fn wait_for_reply(
+        &mut self,
+        ticket: Ticket,
+        timeout: Duration,
+    ) -> Result<Certified<CommandReply>, ClientError> {
+        let result = self.driver.wait_for_reply(ticket, timeout);
+        self.unanswered_ticket = result.is_err().then_some(ticket);
+        result
+    }
+}

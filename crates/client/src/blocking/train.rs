@@ -1,0 +1,88 @@
+//! The blocking client for one train.
+
+use std::time::Duration;
+
+use vumara_authority::{BlockId, HeldBlock, Layout, Request, SegmentId, TrainReply};
+use vumara_change::Link;
+use vumara_protocol::DeviceKeys;
+
+use crate::{DeviceHandle, TrainHandle, read_monotonic_us};
+
+use super::{Certified, ClientError, Driver, ServiceConfig, compute_deadline};
+
+/// One train on its own connections.
+pub struct TrainClient {
+    driver: Driver,
+    train: TrainHandle,
+}
+
+impl TrainClient {
+    /// Opens a session, which fences every earlier client of this train. `layout` is the one from
+    /// which the train takes its paths.
+    pub fn connect(
+        config: &ServiceConfig,
+        layout: &Layout,
+        keys: DeviceKeys,
+        timeout: Duration,
+    ) -> Result<Self, ClientError> {
+        let (mut driver, id) = (Driver::new(config, &layout.digest())?, keys.device);
+        driver.wait_for_roster(id, timeout)?;
+        let train = driver.client.add_train(driver.group, keys)?;
+        driver.open_session(id, DeviceHandle::Train(train), timeout)?;
+        Ok(Self { driver, train })
+    }
+
+    /// Sends `request` and waits for its reply. After a timeout, send the next request as usual.
+    pub fn send_request(
+        &mut self,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<Certified<TrainReply>, ClientError> {
+        let ticket = self
+            .driver
+            .client
+            .send_request(read_monotonic_us(), self.train, request)?;
+        self.driver.wait_for_reply(ticket, timeout)
+    }
+
+    /// Serves the connections for `duration`, and repeats the last request whenever the cluster has
+    /// notified the train, so the permission can change. A train that requests less often than every
+    /// 7/16 of `report_max_age_ms` must wait with this, or it cannot prove every report fresh.
+    pub fn run_for(&mut self, duration: Duration) -> Result<(), ClientError> {
+        let (driver, deadline) = (&mut self.driver, compute_deadline(duration));
+        while read_monotonic_us() < deadline {
+            driver.run_once(deadline)?;
+            while driver.client.poll_event().is_some() {}
+        }
+        driver.check_device()
+    }
+
+    /// Returns the last certified reply. After [`Self::connect`] it tells what the train holds.
+    pub fn get_reply(&self) -> Option<&TrainReply> {
+        self.driver.client.get_train_reply(self.train)
+    }
+
+    /// Returns the held block that the last reply asks the train to give back (rule 26). The permission
+    /// keeps it: end the path before the block once the train can stop there.
+    pub fn find_recalled_block(&self) -> Option<BlockId> {
+        self.get_reply()?.find_recalled_block()
+    }
+
+    /// Calls [`Client::replace_keys`](crate::Client::replace_keys). The next request completes it.
+    pub fn replace_keys(&mut self, keys: DeviceKeys) -> Result<(), ClientError> {
+        let device = DeviceHandle::Train(self.train);
+        Ok((self.driver.client).replace_keys(read_monotonic_us(), device, keys)?)
+    }
+
+    /// Returns [`Client::get_link`](crate::Client::get_link).
+    pub fn get_link(&self) -> Option<&Link> {
+        self.driver.client.get_link()
+    }
+
+    /// Returns [`Client::get_permitted_blocks`](crate::Client::get_permitted_blocks) at the current time.
+    pub fn get_permitted_blocks(&self, is_occupying: impl Fn(SegmentId) -> bool) -> &[HeldBlock] {
+        self.driver
+            .client
+            .get_permitted_blocks(read_monotonic_us(), self.train, is_occupying)
+    }
+}
