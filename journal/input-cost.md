@@ -29,7 +29,7 @@ What remains at 8x, as shares of the execution threads: the rules' requests 30%,
 ## The device thread with direct connections
 
 At 1x, 84% of the thread is in the kernel. Writes take 59%, of which 39 points are the loopback's delivery to the load generator. Reads take 18%, and half of that is the
-acknowledgement that TCP sends when it has two small unanswered segments.
+acknowledgement that TCP sends during a read, probably because it has two small unanswered segments.
 
 One run each of `scripts/benchmark.py direct stop_all`:
 
