@@ -23,6 +23,7 @@ All figures are from a 32-core AMD EPYC with a load average of 60 to 100. Equal 
 - **The second pass was a wrong guess.** It kept the notifier apart from the state, and an unchanged reply seemed to cost one hash. But in a batch of 20,000 inputs every reply had left the cache, and a
   changed one was decoded again. It took 22% of the execution threads at 12x. Inline, with the monitor's table of holders instead of its own, it took about 10% at 8x.
 - Encoding a grouped decision without branches, with its answer prefetched, was part of the commit of the lanes. Its share of the device thread was 9.5% before and 2% after, in profiles of different loads.
+- Prefetching 12, 32 or 96 requests at a time took 1,749 to 2,440, 1,234 to 2,302 and 1,299 to 2,324 ns per request, in 4 alternating runs. It stays at 32.
 
 What remains at 8x, as shares of the execution threads: the rules' requests 30%, the monitor 12%, routes 11%, notifications 10%, decoding the batch 6%, hashing 4%. Most of it waits for memory.
 
