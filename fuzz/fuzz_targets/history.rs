@@ -67,6 +67,7 @@ fn list_seeds() -> Vec<Vec<u8>> {
         starts_at_genesis: true,
         unrecorded_devices: Vec::new(),
         changes: Vec::new(),
+        guest_dispatchers: Vec::new(),
     };
     header.save(directory.path()).unwrap();
     let mut recorder = Recorder::create(directory.path(), "fuzz").unwrap();

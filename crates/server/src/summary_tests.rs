@@ -261,3 +261,20 @@ fn a_clock_offset_in_either_direction_raises_an_alarm() {
         );
     }
 }
+
+#[test]
+fn a_replica_whose_inputs_reach_2_other_correct_replicas_is_healthy() {
+    let cluster = TestCluster::create();
+    let mut reports = create_reports(&cluster);
+    // Replicas 5 and 6 deny their inputs in the first case.
+    for rates in [
+        [200, 100, 100, 100, 100, 0, 0],
+        [300, 100, 100, 100, 100, 100, 100],
+    ] {
+        for (report, rate) in reports.iter_mut().zip(rates) {
+            set_input_counts(report, &[rate; 11]);
+        }
+        let summary = summarize_reports(&cluster, &reports, None);
+        assert_eq!(summary.healthy_count, 7, "rates={rates:?}");
+    }
+}

@@ -118,18 +118,46 @@ fn find_third_greatest(values: impl Iterator<Item = u64>) -> u64 {
     values.into_iter().nth_back(MATCH_QUORUM - 1).unwrap_or(0)
 }
 
-/// Returns whether `other` has counted more inputs than `status`, in a part of the time that the
-/// history of `status` covers. The part omits at least 1 s at each end, so a burst that the replicas
+/// Returns the inputs that `status` has received in its history, and those that `other` has counted
+/// in a part of that time. The part omits at least 1 s at each end, so a burst that the replicas
 /// sample at different times is never counted by `other` alone.
-fn lacks_inputs_of(status: &ReplicaStatus, other: &ReplicaStatus) -> bool {
+fn compare_input_counts(status: &ReplicaStatus, other: &ReplicaStatus) -> Option<[u64; 2]> {
     let [_, inner_samples @ .., _, oldest_count] = &status.input_count_history[..] else {
-        return false;
+        return None;
     };
     let mut samples = (other.input_count_history.iter().skip(1)).take(inner_samples.len());
     let expected_count = (samples.next().zip(samples.next_back()))
         .map_or(0, |(newest, oldest)| newest.saturating_sub(*oldest));
-    let received_count = status.input_count.saturating_sub(*oldest_count);
-    expected_count.saturating_sub(received_count) > MAX_MISSED_INPUT_COUNT
+    Some([
+        status.input_count.saturating_sub(*oldest_count),
+        expected_count,
+    ])
+}
+
+/// Returns whether `other` has counted more inputs than `status`.
+fn lacks_inputs_of(status: &ReplicaStatus, other: &ReplicaStatus) -> bool {
+    compare_input_counts(status, other).is_some_and(|[received_count, expected_count]| {
+        expected_count.saturating_sub(received_count) > MAX_MISSED_INPUT_COUNT
+    })
+}
+
+/// Returns whether the counts of `statuses` are too low for each input of `status`, which is among
+/// them, to have reached 3 replicas.
+fn has_unmatched_inputs<'a>(
+    status: &ReplicaStatus,
+    statuses: impl Iterator<Item = &'a ReplicaStatus> + Clone,
+) -> bool {
+    let others = statuses.filter(|other| other.replica != status.replica);
+    let share_sum: f64 = (others
+        .clone()
+        .filter_map(|other| compare_input_counts(other, status)))
+    .map(|[received_count, expected_count]| received_count as f64 / expected_count.max(1) as f64)
+    .sum();
+    others
+        .filter(|other| lacks_inputs_of(other, status))
+        .count()
+        >= AGREEMENT_QUORUM
+        && share_sum < (MATCH_QUORUM - 1) as f64
 }
 
 /// Returns whether the history of `status` has no more inputs than a console sends, and under a
@@ -233,12 +261,8 @@ impl ClusterSummary {
                 .find(|proof| proof.verify(&cluster) == Ok(replica));
             let status = report.as_ref().ok().map(|report| &report.status);
             let height = status.map(|status| status.node.executed_height);
-            let has_unmatched_inputs = status.is_some_and(|status| {
-                let others = statuses
-                    .clone()
-                    .filter(|other| lacks_inputs_of(other, status));
-                others.count() >= AGREEMENT_QUORUM
-            });
+            let has_unmatched_inputs =
+                status.is_some_and(|it| has_unmatched_inputs(it, statuses.clone()));
             ReplicaSummary {
                 replica,
                 implementation: config.get_replica(replica).implementation.clone(),
