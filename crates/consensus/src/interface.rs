@@ -44,7 +44,7 @@ pub struct Reservation {
     pub base: BatchId,
 }
 
-/// One record of the write-ahead log. Stored in its borsh encoding.
+/// One record of the write-ahead log. [`crate::encode_log_records`] gives its stored form.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum LogRecord {
     /// Only from version 1: a vote of this replica.

@@ -16,6 +16,7 @@ mod ledger;
 mod lister;
 mod listing_window;
 pub mod live_votes;
+mod log_codec;
 pub mod message;
 mod node;
 mod outbox;
@@ -43,6 +44,7 @@ pub use history::{MAX_IMAGE_COUNT, transfer};
 pub use interface::{
     Action, ExecutionCommand, ExecutionEvent, LogRecord, RelayCommand, Reservation, StartState,
 };
+pub use log_codec::{decode_log_records, encode_log_records};
 pub use node::Node;
 pub use replay::{BatchChain, ConflictingHistories, Evidence, MissingHistory, replay_ticks};
 pub use settings::{Limits, MAX_SET_INPUTS, Settings};

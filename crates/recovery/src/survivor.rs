@@ -34,7 +34,8 @@ pub(super) struct Survivor {
 }
 
 fn decode_records(records: Vec<vumara_storage::LogRecord>) -> impl Iterator<Item = LogRecord> {
-    (records.into_iter()).filter_map(|record| borsh::from_slice(&record.bytes).ok())
+    (records.into_iter())
+        .flat_map(|record| vumara_consensus::decode_log_records(&record.bytes).unwrap_or_default())
 }
 
 /// An empty log proves nothing: the replica may have run on a copy of the unused directory.

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use mio::Waker;
-use vumara_consensus::LogRecord;
+use vumara_consensus::{LogRecord, encode_log_records};
 use vumara_storage::WriteAheadLog;
 
 use crate::metrics::Metrics;
@@ -88,25 +88,33 @@ pub(crate) fn create_log_writer(
 impl LogWriter {
     /// Serves everything that is queued with one sync, until the ordering thread has ended.
     pub fn run(mut self) -> Result<()> {
-        let mut bytes = Vec::new();
+        let (mut ticks, mut records, mut bytes) = (Vec::new(), Vec::new(), Vec::new());
         while let Ok(first) = self.receiver.recv() {
             let queued: Vec<_> = self.receiver.try_iter().collect();
             let mut sequence = None;
             for command in first.into_iter().chain(queued.into_iter().flatten()) {
                 match command {
                     LogCommand::Append(tick, record) => {
-                        // An earlier `recover` would skip these records, and count the log as intact.
-                        if matches!(record, LogRecord::Set(_) | LogRecord::Batch(_)) {
-                            self.log.raise_format_version()?;
-                        }
-                        bytes.clear();
-                        borsh::to_writer(&mut bytes, &record)?;
-                        self.log.append(tick, &bytes);
+                        ticks.push(tick);
+                        records.push(record);
                     }
                     LogCommand::Persist(requested) => sequence = Some(requested),
                     LogCommand::Prune(tick) => self.log.prune(tick),
                 }
             }
+            // An earlier `recover` would skip these records, and count the log as intact.
+            if (records.iter()).any(|it| matches!(it, LogRecord::Set(_) | LogRecord::Batch(_))) {
+                self.log.raise_format_version()?;
+            }
+            let mut index = 0;
+            while index < records.len() {
+                bytes.clear();
+                let record_count = encode_log_records(&records[index..], &mut bytes)?;
+                self.log.append(ticks[index], &bytes);
+                index += record_count;
+            }
+            ticks.clear();
+            records.clear();
             if let Some(sequence) = sequence {
                 let start = Instant::now();
                 self.log.sync()?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use vumara_config::ClusterConfig;
-use vumara_consensus::{LogRecord, MAX_IMAGE_COUNT};
+use vumara_consensus::{LogRecord, MAX_IMAGE_COUNT, decode_log_records};
 use vumara_execution::read_snapshot_version;
 use vumara_protocol::{BatchId, ReplicaId, SnapshotImage};
 use vumara_storage::{
@@ -38,17 +38,13 @@ pub fn read_data_directory(directory: &DataDirectory) -> Result<StoredState> {
         LogState::Lost(loss) => Err(loss),
         LogState::Intact { log, records } => {
             let decode_record = |record: vumara_storage::LogRecord| {
-                borsh::from_slice(&record.bytes).with_context(|| {
+                decode_log_records(&record.bytes).with_context(|| {
                     format!("cannot decode an intact log record of tick={}", record.tick)
                 })
             };
-            Ok((
-                log,
-                records
-                    .into_iter()
-                    .map(decode_record)
-                    .collect::<Result<_>>()?,
-            ))
+            let decoded: Vec<_> =
+                (records.into_iter().map(decode_record)).collect::<Result<_>>()?;
+            Ok((log, decoded.into_iter().flatten().collect()))
         }
     };
     let snapshot = directory
