@@ -17,7 +17,8 @@ REPLICA_COUNT = 7
 PORTS_PER_REPLICA = 4
 # Below the ephemeral range, from which an outgoing connection could take a port.
 FIRST_PORTS = range(23_000, 24_000, REPLICA_COUNT * PORTS_PER_REPLICA)
-START_UP_S = 4
+# An idle cluster slows its ticks 5 s after its start.
+START_UP_S = 7
 LOAD_START_UP_S = 15
 SECTOR_BYTES = 512
 
