@@ -53,14 +53,42 @@ needs about 9 kbit/s. Cells are the seconds until every train is answered regula
 | Receipts, and timeouts that follow the round trip | 0.2 | Never; never | Never |
 | Attempts take turns 50 ms apart; an accepted attempt is a sample, and is kept | 0.1; 0.1 | 0.2; 3.3; 17.7; never; never | 4.9; 12.5 |
 | No height probe beside a request; a quiet connection measures its path with one request, not three | 0.2 | 0.2; 4.4; 7.4; 8.4 | 10.4 |
+| The cap on the round trip, [below](#faults-that-the-simulator-found) | 0.1; 0.2 | 3.8; 5.2 | 11.2; 12.3 |
 
 - The wrong guess was that measuring the link suffices. 20 trains' SYN packets alone were 70 KB/s on a link of 45 KB/s, so no handshake finished, and nothing was measured.
 - With the handshakes gone, the link stayed full of the client's own probes. An answer that took over 1 s made the heights look old, and each probe doubled a cycle's bytes.
 - The turns cost up to 100 ms more to notice the end of an outage, if only 3 replicas return.
 
+### Overload
+
+`scripts/benchmark.py --duration-s 15 overload_22x` offers 44x to replicas with one core each. These runs alternated on a quiet machine, before the fixes of the pool's set budget and share.
+
+| Client | Answered | Longest request, s | Longest changed report, s | Longest wait from 3 s afterwards, s |
+|---|---|---|---|---|
+| Timers | 3.7x; 5.8x; 7.3x | 7.5; 2.9; 2.0 | 3.7; 1.3; 3.4 | 9.1; 6.9; 4.0 |
+| Receipts | 6.2x; 6.8x; 7.3x | 2.2; 1.7; 2.0 | 0.6; 0.7; 0.7 | 7.6; 7.5; 9.6 |
+
+So receipts alone did not end the overload. Inputs with priority fill the core, and no share limits them. After those fixes, `overload_14x` ran for 10 s on a slower
+and very busy machine, with and without [skipping the trains' repetitions](../experiments/skipped-repetitions.patch) by the share:
+
+| Repetitions | Answered | Longest request, ms | Longest report, s | Afterwards, ms |
+|---|---|---|---|---|
+| Sent (**chosen**) | 14.3x; 12.9x | 621; 872 | 6.2; 7.6 | 384; 358 |
+| Skipped | 16.4x; 16.0x | 847; 1,257 | 4.7; 5.6 | 701; 333 |
+
+Skipping them moves the room to unchanged reports, shortens no request, and lets a stop order wait for the train's next period.
+
+### Faults that the simulator found
+
+| Fault | Fix |
+|---|---|
+| Three paused replicas completed old handshakes, which made the round trip 2.5 s. The attempts on the others waited that long. | One recent short sample caps the round trip, and a fall advances the attempts. |
+| A share applied for 1 s, and skipped reports caused no receipt. A new session lost its first 3 reports after the backlog had ended. | A skip asks for receipts, and a first report is always sent. |
+| Two liars raise the third highest notified height in steps, so one notification causes a second report. | None. The acknowledgement of the first has a higher height, so there is no third. |
+
 ### Session hints
 
-On disks of 50 operations a second, a restarted sensor's first report took 700 to 810 ms with a hint, and 1,028 ms without. A hinted number counts as a guess, since a
+On disks of 50 operations a second, a restarted sensor's first report took 700 to 810 ms with a hint, and 1,028 ms without. At first replicas sent none during a batch, and all execute at the same time. A hinted number counts as a guess, since a
 lagging replica and 2 liars can agree on an old one, and a certified number's mismatch stops the device for good.
 
 ### A sensor's long round trip

@@ -322,8 +322,14 @@ impl<T: Tally> Session<T> {
     /// Returns whether the newest input may be transmitted. An unchanged report beyond the cluster's
     /// share is left for its successor to supersede, and counts as lost only if none comes.
     #[inline]
-    fn spend_report_credit(&mut self, now: Micros, priority: Priority, outbox: &Outbox) -> bool {
-        if priority == Priority::Urgent {
+    fn spend_report_credit(
+        &mut self,
+        now: Micros,
+        priority: Priority,
+        outbox: &mut Outbox,
+    ) -> bool {
+        // The cluster may have no report of a new session's sensor at all.
+        if priority == Priority::Urgent || self.sequence == 1 {
             return true;
         }
         let share = outbox.links.get_report_share(now, self.group);
@@ -331,6 +337,7 @@ impl<T: Tally> Session<T> {
         self.report_credit = (credit % 255) as u8;
         if credit < 255 {
             self.last_sent_us = now + 1_000 * outbox.parameters.report_interval_ms;
+            outbox.links.refresh_report_share(now, self.group);
         }
         credit >= 255
     }

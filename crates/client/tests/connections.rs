@@ -456,3 +456,27 @@ fn outage_of_all_links_causes_20_attempts_a_second() {
             .all(|pair| pair[1] - pair[0] <= 150)
     );
 }
+
+/// Replicas 0 to 2 are paused during their handshakes, and 2 then withholds its receipts.
+#[test]
+fn slow_handshakes_after_a_pause_delay_no_later_attempt() {
+    let mut mock = MockCluster::new();
+    let group = mock.client.add_group(ReplicaMask::ALL);
+    mock.client.handle_timeout(mock.now + 25 * MS);
+    let actions = Vec::from_iter(std::iter::from_fn(|| mock.client.poll_action()));
+    mock.now += 2_500 * MS;
+    mock.behaviours[2] = Behaviour::Backlogged;
+    mock.behaviours[3..].fill(Behaviour::Refusing);
+    for action in &actions[..3] {
+        let &Action::Connect(connection) = action else {
+            panic!("action={action:?}");
+        };
+        (mock.connections).insert((group, connection.replica.index()), connection);
+        let hello = encode_hello(mock.cluster.id, connection);
+        mock.client.handle_bytes(mock.now, connection, &hello);
+    }
+    mock.run_for(600 * MS);
+    mock.behaviours[3..].fill(Behaviour::Responsive);
+    mock.run_for(400 * MS);
+    assert!((3..7).all(|index| mock.connections.contains_key(&(group, index))));
+}

@@ -264,6 +264,24 @@ fn all_replicas_get_the_same_even_share_of_the_unchanged_reports_and_every_chang
 }
 
 #[test]
+fn skipped_report_renews_the_share_and_a_first_report_is_never_skipped() {
+    let mut mock = MockCluster::new();
+    let sensor = mock.add_sensor(0);
+    let new_sensor = mock.add_sensor(1);
+    mock.report_shares.fill(0);
+    let reports = report_all(&mut mock, &[sensor], SensorState::Clear);
+    mock.run_for(200 * MS);
+    let first = report_all(&mut mock, &[new_sensor], SensorState::Clear);
+    for (index, inputs) in (0..7).flat_map(|index| [(index, &reports), (index, &first)]) {
+        send_group(&mut mock, index, inputs, 1);
+    }
+    mock.report_shares.fill(u8::MAX);
+    mock.run_for(100 * MS);
+    let counts = [(); 2].map(|()| report_all(&mut mock, &[sensor], SensorState::Clear).len());
+    assert_eq!(counts, [0, 1]);
+}
+
+#[test]
 fn skipped_report_is_left_to_its_successor_and_sent_if_none_comes() {
     let (mut mock, sensors) = start_throttled_gateway([128; 7]);
     let reports = report_all(&mut mock, &sensors, SensorState::Clear);

@@ -20,14 +20,18 @@ fn find_third_lowest<T: Copy + Ord>(values: impl Iterator<Item = T>) -> Option<T
 
 impl Group {
     /// Ranks the links that work or have just been measured. So a congested link has a long round
-    /// trip, and a partition has none.
+    /// trip, and a partition has none. One recent short sample shows that the others were pauses.
     pub(super) fn update_round_trip(&mut self, now: Micros) {
         let round_trip_us = find_third_lowest(self.links.iter().filter_map(|link| {
             let (sample_us, sampled_us) = link.sample?;
             (link.get_usable_stream().is_some() || now < sampled_us + CLOSE_TIMEOUT_US)
                 .then_some(sample_us)
         }));
-        self.round_trip_us = round_trip_us.unwrap_or(0).min(MAX_CONGESTED_ROUND_TRIP_US);
+        let limit_us = (self.links.iter().filter_map(|link| link.sample))
+            .filter(|(_, sampled_us)| now < sampled_us + CLOSE_TIMEOUT_US)
+            .map(|(sample_us, _)| 4 * sample_us + OVERDUE_US)
+            .fold(MAX_CONGESTED_ROUND_TRIP_US, Micros::min);
+        self.round_trip_us = round_trip_us.unwrap_or(0).min(limit_us);
     }
 
     /// Returns how long a request on the link to `replica` may have no byte in response.
@@ -97,12 +101,36 @@ impl Links {
         };
         (link.round_trip_us, link.sample) = (round_trip_us, Some((round_trip_us, now)));
         watch_link(&mut self.watched, &mut link.is_watched, id);
+        let previous_us = group.round_trip_us;
         group.update_round_trip(now);
         let shares = (group.links.iter())
             .filter_map(|link| link.get_usable_stream()?.flow.report_share)
             .filter(|(_, received_us)| now < received_us + REPORT_SHARE_LIFETIME_US);
         let share = find_third_lowest(shares.map(|(share, _)| share));
         group.report_share = (share.unwrap_or(u8::MAX), now + REPORT_SHARE_LIFETIME_US);
+        if group.round_trip_us + OVERDUE_US < previous_us {
+            self.shorten_dial_intervals(now, id.0);
+        }
+    }
+
+    /// Advances the attempts that `group` scheduled under a longer round trip.
+    fn shorten_dial_intervals(&mut self, now: Micros, group: GroupId) {
+        let round_trip_us = self.get_round_trip(group);
+        for id in ReplicaId::all().map(|replica| (group, replica)) {
+            let link = self.get_link(id);
+            let latest_us = now + link.backoff_us + round_trip_us;
+            let due_us = link.due_us.map(|due_us| due_us.min(latest_us));
+            self.schedule_attempt(id, due_us);
+        }
+    }
+
+    /// Asks for receipts unless the share of `group` is recent. A skipped report causes none.
+    #[inline]
+    pub(crate) fn refresh_report_share(&mut self, now: Micros, group: GroupId) {
+        let (_, end_us) = self.groups[group.0 as usize].report_share;
+        if now + REPORT_SHARE_LIFETIME_US >= end_us + RECEIPT_INTERVAL_US {
+            self.request_receipts(now, group);
+        }
     }
 
     /// Returns the third shortest round trip of `group`, or 0 while it reaches fewer than 3 replicas.
