@@ -5,14 +5,16 @@
 //! `TARGET_LATENCY` times that rate. Below capacity it exceeds what is in flight. At capacity it holds
 //! the latency at that target.
 
-use crate::Micros;
 use crate::timing::TARGET_LATENCY;
+use crate::{Micros, SECOND};
 use std::collections::VecDeque;
 
 /// A request or command costs about as much processor time as this many reports.
 pub(crate) const REQUEST_WEIGHT: usize = 5;
 /// One processor core completes this many reports well within `TARGET_LATENCY`.
 const MIN_WINDOW: usize = 32_768;
+/// A tick waits for up to this many syncs: the one in progress, its horizon's and its vote's.
+const SYNCS_PER_TICK: Micros = 3;
 /// A set holds at most this multiple of the window's mean rate, so a backlog is not sent at once.
 const BURST_FACTOR: usize = 2;
 
@@ -53,6 +55,8 @@ pub(crate) struct ListingWindow {
     /// Recent means over the completed sets. A mean of their ratios would be far too high after a stall.
     mean_total_weight: u64,
     mean_latency: Micros,
+    /// The longest recent sync of this replica's log.
+    pub(crate) sync_duration: Micros,
 }
 
 impl ListingWindow {
@@ -101,8 +105,12 @@ impl ListingWindow {
         (self.mean_total_weight * TARGET_LATENCY / self.mean_latency.max(1)) as usize
     }
 
+    /// A slow disk takes as long for few inputs as for many, so fewer in flight would only cause a backlog.
+    /// The smallest window therefore keeps its rate at the latency of the syncs, up to the deadline.
     fn get_size(&self) -> usize {
-        MIN_WINDOW.max(self.compute_completed_weight())
+        let latency = (SYNCS_PER_TICK * self.sync_duration).clamp(TARGET_LATENCY, SECOND);
+        (MIN_WINDOW * latency as usize / TARGET_LATENCY as usize)
+            .max(self.compute_completed_weight())
     }
 
     /// Returns the inputs per `tick_interval` that fill the window in `TARGET_LATENCY`.
@@ -157,6 +165,25 @@ mod tests {
             credit = if queue.is_empty() { 0 } else { credit };
         }
         (served_count / (SECOND / INTERVAL) as usize, max_latency)
+    }
+
+    #[test]
+    fn slow_disk_leaves_room_for_the_national_load() {
+        // 1x has a weight of 55 per millisecond.
+        const INTERVAL: Micros = 32 * MILLISECOND;
+        const LATENCY_TICKS: u64 = 28;
+        for (sync_duration, expected) in [(MILLISECOND, false), (400 * MILLISECOND, true)] {
+            let mut window = ListingWindow {
+                sync_duration,
+                ..ListingWindow::default()
+            };
+            for tick in 1..=200 {
+                window.record_listed(tick * INTERVAL, tick, INTERVAL, 55 * 32);
+                window.complete_through(tick * INTERVAL, tick.saturating_sub(LATENCY_TICKS));
+            }
+            let room = window.compute_room(200 * INTERVAL).unwrap();
+            assert_eq!(room >= 55 * 32, expected, "sync_duration={sync_duration}");
+        }
     }
 
     #[test]

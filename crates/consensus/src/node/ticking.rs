@@ -53,6 +53,7 @@ impl Node {
             self.syncs
                 .record_wait(now, self.participation.get_max_open_tick());
         }
+        self.lister.window.sync_duration = self.syncs.duration;
     }
 
     /// Returns how long the next tick to apply has been running.
