@@ -12,6 +12,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [agreement](agreement.md) †: how the first protocol ordered inputs with a leader.
 - [input-voting](input-voting.md) †: how replicas know that an input came from its device.
 - [tick-pace](tick-pace.md): why the tick interval follows the load, and what a tick costs.
+- [disk-writes](disk-writes.md): how the log and the archive shrank.
 - [signatures](signatures.md) †: the cost of signing and verifying, and the choice of scheme.
 - [peer-transport](peer-transport.md): why peer links use QUIC.
 - [unlanded-ordering-fixes](unlanded-ordering-fixes.md): which fixes were taken from a refused submission.
