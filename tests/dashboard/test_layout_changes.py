@@ -1,7 +1,10 @@
 """The dashboard across layout changes."""
 
+import contextlib
+import json
 import re
 import socket
+from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
 from dashboard_support import (
@@ -35,13 +38,19 @@ def test_a_page_that_loads_during_a_layout_change_draws_the_new_layout(cluster, 
 
 
 @with_long_lifetimes
-def test_a_change_resets_no_connection_of_a_loading_page(cluster, page):
-    old_digest = fetch_api(page, "state").json()["layout_digest"]
-    url = urlsplit(page.url)
+def test_a_change_resets_no_connection_of_a_loading_page(cluster, observer):
+    def fetch_digest():
+        with contextlib.closing(HTTPConnection(url.netloc, timeout=TIMEOUT_S)) as connection:
+            connection.request("GET", "/api/state")
+            return json.load(connection.getresponse())["layout_digest"]
+
+    # It uses no browser: closing a page while the change reloads it can block Playwright forever.
+    url = urlsplit(observer.stdout.readline().removeprefix("Dashboard: ").strip())
+    old_digest = fetch_digest()
     with socket.create_connection((url.hostname, url.port), TIMEOUT_S) as connection:
         connection.sendall(b"GET /main.js HTTP/1.1\r\n")
         split_east(cluster)
-        wait_until(lambda: fetch_api(page, "state").json()["layout_digest"] != old_digest)
+        wait_until(lambda: fetch_digest() != old_digest)
         connection.sendall(b"Host: localhost\r\n\r\n")
         assert connection.makefile("rb").readline() == b"HTTP/1.1 200 OK\r\n"
 
