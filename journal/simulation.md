@@ -300,3 +300,31 @@ A model assigned the other misses by their faults and by the replicas' ticks and
 | Unpublished key | 1060005666, 1060030247, 1060045164 |
 | Fetch | 60013515, in which the lagging replica had not restarted |
 | Backlog | 60024630, 60035099 |
+
+## Search with notifications and receipts
+
+18,170 seeds from 71,000,000 and 1,071,000,000, in 500 s on 32 cores. A seed costs 0.8 s of processor time, and the profile is flat, so 100,000 did not fit.
+A model traced every failure.
+
+| Seeds | Result | Cause | Change |
+|---|---|---|---|
+| 71200810, 71250245 | 1,260 and 1,567 ms | A backlog during a partition counted as [saturation](bugs/bug-link-overload-misses-deadline.md), so a hop bound of 156 to 256 ms was held. Without that, a sensor still waited 1.7 s. In the first seed its client skipped reports. | An outage ends the saturation. The throttle now needs both saturation and shed reports. |
+| 71150241 | 2,176 ms | After an outage, the client skipped a sensor's first 3 reports. | The same, and a first report is never skipped. |
+| 71230698 | 1,480 ms | Late handshakes of replicas that had not responded for seconds made the client's round trip 2.5 s, which spaced its next attempts. | The shortest recent sample limits that spacing. |
+| 71030139, 71130619, 71210875 | `notification_load` | Two liars let a lower height count before the true one, so a sensor observed twice. | The check allows 2 observations per notification. |
+
+Stalls of a [rejoining replica](bugs/bug-rejoining-replica-cannot-vote.md) no longer count, which makes this search incomparable with the last one: there they were 27 of 44 misses.
+
+**Thin margins.** Some named schedules pass with their seed, but not with all. With 16 seeds, the national case of `replica_fetches_withheld_sets_as_fast_as_its_peers_accept_them`
+exceeds its 500 ms three times (up to 680 ms), while the attack begins and exclusions raise the hop bound. The start of a cluster on links of 12 Mbit/s misses the deadline with 1 of 16 to 4 of 12
+seeds, and `requests_keep_the_deadline_while_the_links_are_overloaded` includes such a start. In one start, relays and repairs took 8 times the bytes of the ticks themselves.
+
+| Attempt for that start | Mean of 14 seeds' longest waits, ms |
+|---|---|
+| None (12 seeds) | 840 |
+| Repairs omit the statements of third replicas; in 2 of 3 ticks | 520; 640 |
+| No decisions are forwarded | 670 |
+| At most 8 ticks per repair | 620 |
+| Later repairs in the first 500 ms | 480 |
+
+None was kept: each removes a way to recover or is a rule for one schedule, and all but the last still missed the deadline.

@@ -8,7 +8,7 @@
   A new session needs [3 orderings](bug-successive-orderings-miss-deadline.md), and beside 2 liars waited 1.4 to 1.5 s. The longer waits of reports
   on the machine came with shed reports. By reading, the smallest listing window carries 1x only up to a latency of about 800 ms.
 - **Why it stays open:** A vote must be synced before it is sent. [Earlier attempts](../slow-disks.md) removed other syncs from that path. Session hints have since saved a new session's third ordering, but the longer waits have not been traced.
-- **Test:** `new_sessions_keep_the_deadline_on_limited_disks` in `schedules/missed_deadlines.rs` passes with those hints.
+- **Test:** `new_sessions_keep_the_deadline_on_limited_disks` in `schedules/missed_deadlines.rs` is an expected failure again: its one seed passed or failed with any change of timing. Twelve seeds wait 829 to 1,005 ms, for an open and an input, so it now runs seeds until one misses.
   `national_load_on_limited_disks_keeps_the_deadline_across_restarts` in `schedules/load.rs` passes. No test shows the waits of several seconds.
 
 ## The trace of the waits of several seconds

@@ -41,4 +41,4 @@ The interval is limited by the sets' fill, or a backlog behind full sets would l
 ## Still open
 
 A `Lift` without a serial needs a height from after its call, so it is ordered twice, and two orderings of up to 700 ms exceed the deadline. Sending it first and
-repeating it after a refusal would not help a lift that is rightly refused. `lifts_without_a_serial_keep_the_deadline_in_an_overload_of_the_links` is the expected failure.
+repeating it after a refusal would not help a lift that is rightly refused. `lifts_without_a_serial_keep_the_deadline_in_an_overload_of_the_links` is the expected failure. Next to the replicas, 11 seeds waited 676 to 894 ms and another build missed, so its console is now 150 ms away.

@@ -19,3 +19,6 @@
 - **Why it stays open:** A new process cannot tell an intact disk from an old one whose later votes only the silent pair holds. For any wait that protects
   against the second case, a pair can stop just before it ends, and no 5 replicas ever vote together.
 - **Test:** `pairs_that_stop_30_ms_after_the_last_pair_starts_keep_the_deadline` in `schedules/restarts.rs` is expected to fail.
+- **No safe fix.** The two executions differ only in what the silent pair holds, so the argument for a [lost disk](bug-rejoining-replica-cannot-vote.md) applies to every finite wait.
+  Only evidence outside the disk could tell them apart, such as a counter in shared memory that survives the process. That covers no power loss, was not built, and
+  by the table would still leave 1.1 s.

@@ -276,6 +276,8 @@ pub struct Heartbeat {
     pub tick_interval_us: u32,
     /// The hop bound that the sender's links call for.
     pub hop_bound_us: u32,
+    /// The bound by which the sender waits: `hop_bound_us`, or the third highest that it knows of.
+    pub applied_bound_us: u32,
     /// The sender's last applied tick.
     pub applied_tick: u64,
     /// The last tick that the sender has applied and executed.

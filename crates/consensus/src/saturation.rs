@@ -43,6 +43,13 @@ impl Saturation {
         self.mean_interval = update_mean(self.mean_interval, interval);
     }
 
+    /// Records that a tick has waited for `duration`. The hop bound of an outage must not be held.
+    pub(crate) fn record_waiting_time(&mut self, duration: Micros) {
+        if duration >= SECOND {
+            self.duration = 0;
+        }
+    }
+
     pub(crate) fn is_saturated(&self) -> bool {
         self.duration >= TARGET_LATENCY
     }
@@ -72,6 +79,16 @@ mod tests {
         assert_eq!(saturation.compute_min_interval(), 35_000);
         record_sets(&mut saturation, 35, 500, false);
         assert_eq!(saturation.compute_min_interval(), 0);
+    }
+
+    #[test]
+    fn outage_ends_the_saturation() {
+        let mut saturation = Saturation::new(4_096);
+        record_sets(&mut saturation, 200, 500, true);
+        saturation.record_waiting_time(SECOND - 1);
+        assert!(saturation.is_saturated());
+        saturation.record_waiting_time(SECOND);
+        assert!(!saturation.is_saturated());
     }
 
     #[test]

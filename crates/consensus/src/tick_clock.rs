@@ -227,7 +227,15 @@ impl TickClock {
         });
         let common_bound = find_third_highest(bounds.into_iter()).unwrap_or(self.own_hop_bound);
         self.hop_bound = common_bound.clamp(self.own_hop_bound, MAX_HOP_BOUND);
-        self.common_bound = common_bound.min(self.hop_bound);
+        // Faulty peers can state a high bound to distant replicas only, whose echoes would then be
+        // late for the others. Two thirds of the quorum's bound still cover a hop.
+        let applied_bounds = list_sorted(self.hop_bound, &|_, heartbeat| {
+            heartbeat.applied_bound_us.into()
+        });
+        self.common_bound = (applied_bounds.get(MAX_FAULTY_COUNT).copied())
+            .unwrap_or(common_bound)
+            .max(quorum_bound * 2 / 3)
+            .min(common_bound.min(self.hop_bound));
         if positions.len() >= AGREEMENT_QUORUM {
             self.position = self.position.midpoint(find_midpoint(&positions));
             // A replica that kept its own minimum would fall behind, and its sets would be late.
@@ -242,6 +250,7 @@ impl TickClock {
             clock_position: self.position,
             tick_interval_us: self.compute_own_interval() as u32,
             hop_bound_us: self.own_hop_bound as u32,
+            applied_bound_us: self.hop_bound as u32,
             ..Heartbeat::default()
         }
     }

@@ -89,7 +89,10 @@ impl Config {
             has_version_1_genesis: false,
             settings: Settings {
                 min_tick_interval_us: choose(&[2_000, 4_000, 8_000, 16_000]),
-                checkpoint_interval_ms: choose(&[50, 200, 8_000, 500, 2_000]),
+                checkpoint_interval_ms: match choose(&[50, 200, 200, 500, 2_000]) {
+                    _ if seed.is_multiple_of(10) => Settings::default().checkpoint_interval_ms,
+                    interval_ms => interval_ms,
+                },
                 ..Settings::default()
             },
             topology: match choose(&[100, 2_000, 5_000, 10_000, 0]) {

@@ -136,6 +136,7 @@ impl ClientProcess {
 
     fn perform_actions(&mut self, client_index: usize, world: &mut World) {
         while let Some(action) = self.client.poll_action() {
+            tracing::trace!(?action);
             let (connection, segment) = match action {
                 Action::Connect(connection) => (connection, Segment::Connect),
                 Action::Close(connection) => (connection, Segment::Reset),

@@ -104,7 +104,10 @@ fn mutate_heartbeat(mut heartbeat: Heartbeat, random: &mut Random) -> Heartbeat 
     match random.random_range(0..10) {
         0 => heartbeat.clock_position = mutate_number(heartbeat.clock_position >> 20, random) << 20,
         1 => heartbeat.tick_interval_us = mutate_number(0, random) as u32,
-        2 => heartbeat.hop_bound_us = mutate_number(0, random) as u32,
+        2 => {
+            heartbeat.hop_bound_us = mutate_number(0, random) as u32;
+            heartbeat.applied_bound_us = heartbeat.hop_bound_us;
+        }
         3 => heartbeat.applied_tick = mutate_number(heartbeat.applied_tick, random),
         4 => heartbeat.retained_height = mutate_number(heartbeat.retained_height, random),
         5 => heartbeat.returned_at = mutate_number(heartbeat.returned_at, random),

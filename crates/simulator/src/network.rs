@@ -6,6 +6,7 @@ use crate::world::{HOST_COUNT, HostId, World};
 use crate::{Effect, Fault, FaultId, Healing, MILLISECOND, MessageKind, Micros};
 use rand::RngExt;
 use std::rc::Rc;
+use vumara_consensus::MAX_SET_INPUTS;
 use vumara_consensus::message::Message;
 use vumara_protocol::{ReplicaId, ReplicaMask};
 
@@ -55,6 +56,15 @@ impl World {
     ) {
         self.forge_votes(sender, recipients, &mut message);
         tracing::trace!(recipients = format!("{:07b}", recipients.0), ?message);
+        if let Message::Set(set) = &message
+            && set.owner == sender.replica
+            && tracing::enabled!(target: "inputs", tracing::Level::TRACE)
+        {
+            let inputs = set.inputs.unpack(MAX_SET_INPUTS).unwrap_or_default();
+            for input in inputs.iter() {
+                tracing::trace!(target: "inputs", tick = set.tick, header = ?input.header, "listed");
+            }
+        }
         self.report.extend_trace(MessageKind::of(&message) as u64);
         self.check_sent_message(sender.replica, &message);
         let message = Rc::new(message);

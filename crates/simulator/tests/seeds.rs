@@ -68,3 +68,9 @@ fn seed_with_a_lost_answer_to_a_failed_open_keeps_the_deadline() {
 fn seed_with_a_backlog_of_small_batches_keeps_the_deadline() {
     assert_eq!(run_seed(36_008_159).violations, []);
 }
+
+/// Liars raised the hop bound during a partition, and one exclusion kept it doubled afterwards.
+#[test]
+fn seed_with_an_exclusion_under_a_raised_hop_bound_keeps_the_deadline() {
+    assert_eq!(run_seed(36_002_922).violations, []);
+}

@@ -37,7 +37,10 @@ fn list_detections(simulation: &Simulation, first_index: usize) -> Vec<(u32, Det
 #[test]
 fn report_from_before_a_restart_with_wrong_clocks_is_stale() {
     for (replica_count, offset_ms) in [(4, -HOUR_MS), (7, -10_000), (7, HOUR_MS)] {
-        let mut simulation = start_simulation();
+        let mut simulation = Simulation::new(Config::default()).with_script();
+        simulation.set_destination(0, 3);
+        simulation.run_for(5 * SECOND);
+        assert_eq!(simulation.list_permitted_positions(0), [1, 2, 3]);
         let (replicas, stop) = (ReplicaMask::ALL, Stop::PowerLoss);
         let isolation = simulation.begin_fault(Fault::DeviceIsolation {
             client_index: 0,
@@ -55,7 +58,10 @@ fn report_from_before_a_restart_with_wrong_clocks_is_stale() {
         simulation.run_for(5 * SECOND);
         let mut detections = list_detections(&simulation, first_index);
         detections.retain(|(_, detection)| *detection == Detection::Clear);
-        assert!(!detections.is_empty() && detections.iter().all(|(block, _)| block % 3 != 0));
+        assert!(
+            !detections.is_empty() && detections.iter().all(|(block, _)| block % 3 != 0),
+            "detections={detections:?}"
+        );
         simulation.end_fault(isolation);
         assert_eq!(simulation.finish().violations, []);
     }

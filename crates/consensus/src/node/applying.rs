@@ -177,6 +177,7 @@ impl Node {
             self.lister.pool.mark_final(&headers);
             if is_period_end(batch.view) {
                 self.cursors.unsigned_batch = Some(batch);
+                self.requeue_skipped_period(batch.view);
             }
             let is_interim =
                 is_interim_tick(batch.view) && batch == self.history.chain.get_highest();
@@ -197,6 +198,18 @@ impl Node {
     fn may_finalize(&self, batch: BatchId) -> bool {
         self.history.is_complete_through(batch.height)
             && batch.view <= self.history.get_known_key_tick()
+    }
+
+    /// Only applying `last_tick` tells which listings its period left unmatched. If it was skipped,
+    /// those are the ones that the committed batches have not settled.
+    fn requeue_skipped_period(&mut self, last_tick: u64) {
+        if (self.ticks.get_tick(last_tick)).is_some_and(|tick| !tick.is_applied) {
+            let ticks = (last_tick + 1 - PERIOD_TICKS..=last_tick)
+                .filter_map(|number| self.ticks.get_tick(number));
+            for set in ticks.filter_map(Tick::get_own_set) {
+                self.lister.requeue_set(set);
+            }
+        }
     }
 
     pub(super) fn advance_history(&mut self, now: Micros, live: &[ReplicaId]) {

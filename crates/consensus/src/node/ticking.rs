@@ -184,6 +184,8 @@ impl Node {
         (self.pace).record_voters(applied_tick, self.peers.find_voters(now));
         (self.pace).accelerate_through(self.history.find_last_key_change_tick());
         self.cursors.is_idle = self.pace.is_idle(now, applied_tick);
+        let waiting_time = self.get_waiting_time(now);
+        self.lister.saturation.record_waiting_time(waiting_time);
         self.clock.paced_interval = (self.pace.choose_interval(now, applied_tick))
             .max(self.lister.saturation.compute_min_interval());
         self.clock.is_saturated = self.lister.saturation.is_saturated();

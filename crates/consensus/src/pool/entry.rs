@@ -45,6 +45,8 @@ pub(super) enum Flag {
     HasLostInput = 1 << 4,
     /// With a share, it was admitted and has had no final input since.
     IsUnserved = 1 << 5,
+    /// Its listed input has arrived again. If that listing finds no match, it gets one more.
+    IsResent = 1 << 6,
 }
 
 pub(super) fn get_period(tick: u64) -> u16 {

@@ -195,9 +195,14 @@ impl Pool {
             if slot / 2 >= pool.entries[0].len() {
                 pool.grow_to(slot / 2 + 1);
             } else if !pool.get_entry(slot).is_replaced_by(&header, applied_tick) {
+                let held = pool.get_entry(slot);
+                if held.has_state(State::Listed) && held.header == header {
+                    held.replace_flag(Flag::IsResent, true);
+                }
                 return;
             }
             let held = pool.get_entry(slot);
+            held.replace_flag(Flag::IsResent, false);
             if held.is_open() {
                 if held.header != header {
                     held.replace_flag(Flag::HasLostInput, true);
@@ -252,8 +257,9 @@ impl Pool {
             };
             if entry.has_state(State::Listed) && entry.header == header {
                 entry.unmatched_count = entry.unmatched_count.saturating_add(is_unmatched.into());
-                if entry.unmatched_count
-                    < self.max_listing_counts[usize::from(header.kind == InputKind::Command)]
+                if entry.replace_flag(Flag::IsResent, false)
+                    || entry.unmatched_count
+                        < self.max_listing_counts[usize::from(header.kind == InputKind::Command)]
                 {
                     self.set_state(slot, State::Queued);
                 }

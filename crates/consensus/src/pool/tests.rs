@@ -182,6 +182,22 @@ fn input_expires_when_it_stays_unmatched_but_not_when_its_sets_are_excluded() {
     }
 }
 
+/// The resend arrives before the period of the last listing has ended.
+#[test]
+fn resend_of_a_listed_input_gives_it_one_more_period() {
+    let input = create_report(1, 1);
+    let mut pool = create_pool(std::slice::from_ref(&input));
+    let listings = (0..1_000).take_while(|period| {
+        let is_listed = !take_inputs(&mut pool, period * PERIOD_TICKS + 1).is_empty();
+        if period + 1 == u64::from(MIN_LISTING_COUNT) {
+            pool.add_inputs(&vec![input.clone()].into(), period * PERIOD_TICKS);
+        }
+        pool.requeue_inputs([input.header].into_iter(), true);
+        is_listed
+    });
+    assert_eq!(listings.count(), usize::from(MIN_LISTING_COUNT) + 1);
+}
+
 #[test]
 fn backlog_drains_requests_first_and_in_the_same_order_on_every_replica() {
     let reports = (0..4_000).map(|device| create_report(device, 1));

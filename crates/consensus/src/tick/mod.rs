@@ -268,7 +268,7 @@ impl Tick {
             (Role::Participant, Some((start, quorum_at))) => {
                 // Sets that queue on their links arrive late together, so the fifth moves the deadline.
                 let deadline =
-                    (start + context.common_bound).max(quorum_at + context.hop_bound / 4);
+                    (start + context.common_bound).max(quorum_at + context.common_bound / 4);
                 if self.sets.get_heard() != ReplicaMask::ALL && !context.is_due(deadline) {
                     return;
                 }

@@ -133,6 +133,9 @@ impl Process {
                         world.time.record_arrivals(world.now, &received.inputs);
                         (world.safety.received_inputs).extend(received.inputs.to_vec());
                     }
+                    for input in received.inputs.iter() {
+                        tracing::trace!(target: "inputs", header = ?input.header, "arrived");
+                    }
                     self.ordering.inputs.append(&mut received.inputs);
                     self.execution
                         .post_arrivals(world.now, &mut received.arrivals);

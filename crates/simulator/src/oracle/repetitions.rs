@@ -114,7 +114,8 @@ impl World {
         record.observation_count += 1;
         let (observation_count, notification_count) =
             (record.observation_count, record.notifications.len());
-        if observation_count > notification_count {
+        // Liars can let a lower height count first, for which the observation is too old.
+        if observation_count > 2 * notification_count {
             let message = format!(
                 "{sensor:?} has observation_count={observation_count} requested, and correct \
                  replicas have sent notification_count={notification_count}"

@@ -5,9 +5,10 @@ use vumara_adversary::peer::{
     Delivery, HeartbeatLies, OtherSets, PeerFault, SetContents, Strategy, VoteMove,
 };
 use vumara_consensus::Phase;
+use vumara_consensus::message::{Heartbeat, Message};
 use vumara_consensus::timing::PERIOD_TICKS;
 use vumara_simulator::{
-    Check, Config, Damage, Fault, Healing, LinkSet, Report, Topology, run_seed, run_seed_variant,
+    Check, Config, Damage, Fault, Healing, LinkSet, MessageKind, Report, Topology, run_seed,
 };
 
 /// Any violation other than a missed deadline fails with another message.
@@ -24,14 +25,6 @@ fn assert_no_deadline_is_missed(report: Report) {
         assert_eq!(violation.check, Check::Deadline, "{violation}");
     }
     assert_eq!(report.violations, [], "the deadline is missed");
-}
-
-/// Any change of a message's size alters the timing of a run, so one variant would not keep failing.
-#[track_caller]
-fn assert_variants_keep_the_deadline(seed: u64) {
-    for variant in 0..150 {
-        assert_no_deadline_is_missed(run_seed_variant(seed, variant));
-    }
 }
 
 fn start_with_an_emptied_replica() -> Cluster {
@@ -86,8 +79,8 @@ fn replica_that_reads_the_backlog_of_a_long_pause_keeps_the_deadline() {
     assert_deadline_is_kept([cluster]);
 }
 
-/// The open ticks need further ballots, and then a new client needs 3 orderings: a probe, an open
-/// and its input. The liars make each take 300 ms.
+/// The open ticks need further ballots, and then a new client needs 2 orderings: an open and its
+/// input. The liars make each take 300 ms, and about 1 seed in 20 has a third delay.
 #[test]
 #[should_panic(expected = "the deadline is missed")]
 fn new_sessions_after_a_partition_keep_the_deadline_beside_2_liars_on_a_national_network() {
@@ -109,7 +102,7 @@ fn new_sessions_after_a_partition_keep_the_deadline_beside_2_liars_on_a_national
             hop_bound_us: Some(0),
         },
     };
-    assert_deadline_is_kept((0..40).map(|seed| {
+    assert_deadline_is_kept((0..150).map(|seed| {
         let mut cluster = Cluster::start(Config {
             seed,
             topology: Topology::NATIONAL,
@@ -136,10 +129,17 @@ fn new_sessions_after_a_partition_keep_the_deadline_beside_2_liars_on_a_national
     }));
 }
 
-/// An ordering takes up to 450 ms, since its syncs wait for the disks' next refills. A session hint saves the third.
+/// An open and its input take up to 500 ms each, since their syncs wait for the disks' next refills.
+/// About 1 seed in 8 misses the deadline.
 #[test]
+#[should_panic(expected = "the deadline is missed")]
 fn new_sessions_keep_the_deadline_on_limited_disks() {
+    assert_deadline_is_kept((0..60).map(open_sessions_on_limited_disks));
+}
+
+fn open_sessions_on_limited_disks(seed: u64) -> Cluster {
     let mut cluster = Cluster::start_loaded(Config {
+        seed,
         topology: Topology::NATIONAL,
         ..create_site_config(0, &[X, Y])
     });
@@ -153,7 +153,19 @@ fn new_sessions_keep_the_deadline_on_limited_disks() {
         cluster.simulation.restart_client(0);
     }
     cluster.run_for_ms(2_000);
-    assert_deadline_is_kept([cluster]);
+    cluster
+}
+
+/// All replicas resume within 200 ms, with 32 ticks at once. Those split, and their evidence fills the links.
+#[test]
+#[should_panic(expected = "the deadline is missed")]
+fn cluster_that_starts_on_links_of_12_mbit_keeps_the_deadline() {
+    assert_deadline_is_kept((0..60).map(|seed| {
+        let mut config = create_site_config(0, &[]);
+        (config.seed, config.topology) = (seed, Topology::NATIONAL);
+        config.topology.bytes_per_s = Some(1_500_000);
+        Cluster::start(config)
+    }));
 }
 
 /// E restarts on lossy links, so the timeouts of its requests for batches grow to 400 ms. Once the
@@ -202,20 +214,40 @@ fn probe_whose_answer_is_lost_on_an_open_connection_keeps_the_deadline() {
     }));
 }
 
-/// The client reaches only replicas 3, 5 and 6. The last two hear only the twins of the faulty
-/// replicas, and their sets are excluded repeatedly.
+/// The client reaches only D, X and Y. A and B are near to C and D, and state a low hop bound to
+/// them. To the distant X and Y they state a high one, seem far away, and send nothing else.
 #[test]
-#[should_panic(expected = "the deadline is missed")]
-fn device_keeps_the_deadline_while_the_sets_of_its_3_replicas_are_excluded() {
-    assert_variants_keep_the_deadline(40_015_360);
-}
-
-/// The client reaches only 3 replicas, whose listings of a report fall into different periods, and
-/// it does not resend that report.
-#[test]
-#[should_panic(expected = "the deadline is missed")]
-fn unmatched_report_keeps_the_deadline_after_an_outage_has_spent_the_resend_budget() {
-    assert_variants_keep_the_deadline(40_019_913);
+fn liars_that_state_unequal_hop_bounds_do_not_exclude_the_distant_replicas() {
+    let mut cluster = Cluster::start_scripted(Config {
+        topology: Topology::NATIONAL,
+        ..create_site_config(0, &[A, B])
+    });
+    cluster.simulation.begin_fault(Fault::DeviceIsolation {
+        client_index: 0,
+        replicas: to_mask(&[A, B, C, E]),
+    });
+    cluster.set_filter(&[], |from, to, message| match message {
+        Message::Heartbeat(heartbeat) if from <= B => {
+            let bound_us = if to >= X { 256_000 } else { 0 };
+            replace_with(Message::Heartbeat(Heartbeat {
+                hop_bound_us: bound_us,
+                applied_bound_us: bound_us,
+                returned_at: (heartbeat.returned_at).saturating_sub(bound_us.into()),
+                ..heartbeat.clone()
+            }))
+        }
+        _ => drop_if((from <= B && to >= X) || (from >= X && to <= B)),
+    });
+    cluster.run_for_ms(2_000);
+    // These exclusions extend the bounds of X and Y, which must not keep them late.
+    let loss = cluster.simulation.begin_fault(Fault::SelectiveLoss {
+        links: LinkSet::one_way(to_mask(&[X, Y]), to_mask(&ALL)),
+        kinds: vec![MessageKind::Set],
+    });
+    cluster.run_for_ms(1_000);
+    cluster.simulation.end_fault(loss);
+    cluster.run_for_ms(3_000);
+    cluster.finish_recovery_within(1_000);
 }
 
 /// After a power loss, each replica executes the batches since its snapshot again, at 20 ms each.
