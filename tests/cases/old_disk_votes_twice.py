@@ -4,7 +4,7 @@ docs/guarantees.md counts such a disk as one of the 2 faults, so this shows a do
 Trigger: replica 6 is paused and its data directory is copied. Replicas 0 to 3 crash, replicas 4 and
 5 are paused, and replica 6 runs on and votes. Then it restarts from the copy, with replicas 0 to 3.
 Expected: its two logs hold no yes and no vote for one owner in one ballot, in any of 12 attempts.
-`--control` restarts replica 6 from its current data directory. Reads format version 2 of the log.
+`--control` restarts replica 6 from its current data directory. Reads format version 4 of the log.
 """
 
 import io
