@@ -125,3 +125,24 @@ fn base_port_sets_every_port_and_refuses_one_in_use() {
         "{output}"
     );
 }
+
+#[test]
+fn creates_a_network_and_resumes_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let arguments = "--area-count 2 --train-count 20 --duration-s 3 --motion-speedup 50";
+    for action in ["Created", "Resuming"] {
+        let output = collect_output(path, arguments, true);
+        for expected in [
+            &format!("{action} the network in vumara-data: 2 areas"),
+            "Dashboard of area-1: http://127.0.0.1:",
+            "14/14 up | 0 collisions",
+            "0 collisions, 0 deadlocked trains",
+            " crossings",
+        ] {
+            assert!(output.contains(expected), "{output}");
+        }
+        assert!(!output.contains("The observer ended"), "{output}");
+    }
+    assert!(collect_output(path, "--area-count 3", false).contains("area_count=2"));
+}

@@ -40,6 +40,9 @@ pub struct Share {
 /// An interval in which all traffic between the devices and `replicas` is dropped silently.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Isolation {
+    /// The area of `replicas`.
+    #[serde(default)]
+    pub area: u32,
     /// The unreachable replicas.
     pub replicas: Vec<ReplicaId>,
     /// From the start of the measurement.
@@ -91,6 +94,11 @@ pub struct LoadConfig {
     pub cluster_file: PathBuf,
     /// The master secrets, from which every device's keys are derived.
     pub provisioning_file: PathBuf,
+    /// With it, the load drives every area of this network in place of `cluster_file`, and reads each
+    /// area's master secrets from its directory. It then has no dispatchers and no partial reach.
+    pub network_file: Option<PathBuf>,
+    /// The areas whose trains do not count in [`crate::LoadResult::unaffected_requests`].
+    pub failing_areas: Vec<u32>,
     /// Determines trains, phases and dispatcher commands. Keep it when resuming on a cluster.
     pub seed: u64,
     /// The default is every train of the roster. Keep it when resuming on a cluster.
@@ -138,7 +146,8 @@ pub struct LoadConfig {
     pub stop_interval_ms: Option<u64>,
     /// Dispatcher 2 stops all trains in these intervals, which must ascend and not overlap.
     pub stop_alls: Vec<StopAll>,
-    /// With it, each thread records a history stream there. The caller writes the header.
+    /// With it, each thread records a history stream there, or in the subdirectory with each area's
+    /// name. The caller writes the headers.
     pub history_directory: Option<PathBuf>,
     /// How far this machine's clock may be from the history's reference clock.
     pub clock_uncertainty_us: u64,
@@ -152,6 +161,8 @@ impl LoadConfig {
         Self {
             cluster_file: cluster_file.into(),
             provisioning_file: provisioning_file.into(),
+            network_file: None,
+            failing_areas: Vec::new(),
             seed: 1,
             train_count: None,
             motion_speedup: 1.0,
@@ -225,6 +236,28 @@ impl LoadConfig {
             check_range("isolations.at_s", isolation.at_s, 0.0..=MAX_TIME_S)?;
             let duration_s = isolation.duration_s.unwrap_or(0.0);
             check_range("isolations.duration_s", duration_s, 0.0..=MAX_TIME_S)?;
+        }
+        for (field, is_set) in [
+            ("partial_reach", self.partial_reach.is_some()),
+            (
+                "dispatcher_interval_ms",
+                self.dispatcher_interval_ms.is_some(),
+            ),
+            (
+                "stuck_sensor_interval_ms",
+                self.stuck_sensor_interval_ms.is_some(),
+            ),
+            ("rescue_interval_ms", self.rescue_interval_ms.is_some()),
+            ("stop_all", !self.stop_alls.is_empty()),
+        ] {
+            if is_set && self.network_file.is_some() {
+                let (value, requirement) = ("set".to_owned(), "absent in a network".to_owned());
+                return Err(LoadError::InvalidField {
+                    field,
+                    value,
+                    requirement,
+                });
+            }
         }
         let mut earliest_s = 0.0;
         for stop in &self.stop_alls {

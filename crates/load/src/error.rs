@@ -26,6 +26,10 @@ pub enum LoadError {
     History(#[from] vumara_history::HistoryError),
     #[error(transparent)]
     Usage(#[from] vumara_client::UsageError),
+    #[error(transparent)]
+    Network(#[from] vumara_client::NetworkClientError),
+    #[error(transparent)]
+    Layout(#[from] vumara_layout::LayoutError),
     #[error("load generator I/O failed: {0}")]
     Io(#[from] std::io::Error),
 }

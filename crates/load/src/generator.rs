@@ -9,7 +9,7 @@ use vumara_client::{Micros, read_monotonic_us};
 
 use crate::control::{Command, Response};
 use crate::member::{Assignment, Member, read_message, write_message};
-use crate::setup::{Setup, Sizing, load_cluster, raise_open_file_limit};
+use crate::setup::{Setup, Sizing, load_clusters, raise_open_file_limit};
 use crate::{LoadConfig, LoadError, LoadResult, Progress};
 
 /// More processes than this mean that the limit on open files is too low for the configuration.
@@ -140,9 +140,9 @@ fn compute_sizing(
     config: &LoadConfig,
     process_file_limit: Option<u64>,
 ) -> Result<Sizing, LoadError> {
-    let cluster = load_cluster(config)?;
-    config.validate(&cluster.roster)?;
-    Ok(Sizing::compute(config, &cluster, process_file_limit))
+    let clusters = load_clusters(config)?;
+    config.validate(&clusters[0].roster)?;
+    Ok(Sizing::compute(config, &clusters, process_file_limit))
 }
 
 /// Runs one child process of [`LoadGenerator::spawn`], until its standard input ends. Failures of

@@ -4,9 +4,8 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use rustc_hash::FxHashSet;
-use vumara_client::{
-    Action, Client, ConnectionError, ConnectionId, Endpoint, Micros, read_monotonic_us,
-};
+use vumara_client::{Action, ConnectionError, ConnectionId, Endpoint, Micros, read_monotonic_us};
+use vumara_layout::AreaId;
 use vumara_protocol::ReplicaMask;
 
 use crate::config::convert_to_us;
@@ -14,8 +13,9 @@ use crate::{Isolation, Traffic};
 
 /// The application above the emulated network.
 pub(crate) trait Application {
-    fn client(&self) -> &Client;
-    fn client_mut(&mut self) -> &mut Client;
+    fn client(&self) -> &dyn Endpoint;
+    fn client_mut(&mut self) -> &mut dyn Endpoint;
+    fn get_area(&self, connection: ConnectionId) -> AreaId;
     fn carries_trains(&self, connection: ConnectionId) -> bool;
     /// Called after each delivery, so that a wait ends before the next socket is read.
     fn process_events(&mut self);
@@ -30,7 +30,7 @@ pub(crate) struct EmulatedNetwork<A> {
     /// direction by half, with one queue.
     round_trip_us: Micros,
     in_flight: VecDeque<(Micros, ConnectionId, Delivery)>,
-    isolations: Vec<(Range<Micros>, ReplicaMask)>,
+    isolations: Vec<(Range<Micros>, AreaId, ReplicaMask)>,
     /// Connections that have lost bytes. They stay silent, like TCP in a long backoff.
     silenced: FxHashSet<ConnectionId>,
     pub(crate) dropped_byte_count: u64,
@@ -58,6 +58,7 @@ impl<A: Application> EmulatedNetwork<A> {
             });
             (
                 from_us..until_us,
+                AreaId(isolation.area),
                 isolation.replicas.iter().copied().collect(),
             )
         };
@@ -71,8 +72,10 @@ impl<A: Application> EmulatedNetwork<A> {
             return false;
         }
         let now = read_monotonic_us();
-        if (self.isolations.iter()).any(|(interval, replicas)| {
-            interval.contains(&now) && replicas.contains(connection.replica)
+        if (self.isolations.iter()).any(|(interval, area, replicas)| {
+            interval.contains(&now)
+                && replicas.contains(connection.replica)
+                && *area == self.application.get_area(connection)
         }) {
             self.silenced.insert(connection);
         }
@@ -113,6 +116,10 @@ impl<A: Application> Endpoint for EmulatedNetwork<A> {
         replica: vumara_protocol::ReplicaId,
     ) -> Option<std::net::SocketAddr> {
         self.application.client().get_moved_address(replica)
+    }
+
+    fn get_address(&self, connection: ConnectionId) -> Option<std::net::SocketAddr> {
+        self.application.client().get_address(connection)
     }
 
     fn get_output(&self, connection: ConnectionId) -> &[u8] {

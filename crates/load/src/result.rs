@@ -38,7 +38,7 @@ pub struct Progress {
     pub passed_sensor_count: u64,
     /// The failed trains that a rescuer coupled to.
     pub rescued_train_count: u64,
-    /// The established connections, by replica.
+    /// The established connections, by replica index.
     pub connected_counts: [u64; REPLICA_COUNT],
 }
 
@@ -149,6 +149,8 @@ pub struct LoadResult {
     pub end_us: Micros,
     /// The trains' requests.
     pub requests: WaitLog,
+    /// Those of them in a network whose path names no failing area.
+    pub unaffected_requests: WaitLog,
     /// The sensors' reports.
     pub reports: WaitLog,
     /// Those of them that state a change.
@@ -175,8 +177,8 @@ pub struct LoadResult {
     pub rescued_train_count: u64,
     /// The physical railway at the end. Its distance and junction count cover the measurement.
     pub railway: Statistics,
-    /// By replica index.
-    pub replicas: [ReplicaObservation; REPLICA_COUNT],
+    /// The 7 replicas of each area in turn.
+    pub replicas: Vec<ReplicaObservation>,
     /// The generator's own delay.
     pub schedule_lag: ScheduleLag,
     /// The CPU time of its threads, from the call that begins the measurement to its end.
@@ -200,8 +202,9 @@ impl LoadResult {
     }
 
     /// Returns all wait logs.
-    pub fn get_logs_mut(&mut self) -> [&mut WaitLog; 8] {
+    pub fn get_logs_mut(&mut self) -> [&mut WaitLog; 9] {
         [
+            &mut self.unaffected_requests,
             &mut self.requests,
             &mut self.reports,
             &mut self.changed_reports,
@@ -226,6 +229,8 @@ impl LoadResult {
         self.passed_sensor_count += other.passed_sensor_count;
         self.rescued_train_count += other.rescued_train_count;
         self.railway = [self.railway, other.railway].into_iter().sum();
+        let replica_count = self.replicas.len().max(other.replicas.len());
+        self.replicas.resize_with(replica_count, Default::default);
         for (total, part) in self.replicas.iter_mut().zip(other.replicas) {
             total.outvoted_count += part.outvoted_count;
             total.connection_failure_count += part.connection_failure_count;

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
-use vumara_config::{ClusterConfig, ProvisioningKeys};
-use vumara_protocol::REPLICA_COUNT;
+use vumara_config::{ClusterConfig, NetworkConfig, ProvisioningKeys};
+use vumara_layout::{AreaId, MergedLayout, Network};
+use vumara_protocol::{DeviceId, DeviceKeys, REPLICA_COUNT};
 use vumara_railway::{Plan, Region};
 
 use crate::{LoadConfig, LoadError};
@@ -39,12 +40,13 @@ impl Sizing {
     /// `process_file_limit` is `None` if everything must run in one process.
     pub(crate) fn compute(
         config: &LoadConfig,
-        cluster: &ClusterConfig,
+        clusters: &[ClusterConfig],
         process_file_limit: Option<u64>,
     ) -> Self {
+        let cluster = &clusters[0];
         let train_count = config.train_count.unwrap_or(cluster.roster.train_count);
-        let sensor_count = cluster.roster.sensor_count;
-        let set_count = count_sets(config, train_count, sensor_count) as f64;
+        let sensor_count = clusters.iter().map(|it| it.roster.sensor_count).sum();
+        let set_count = count_sets(config, train_count, sensor_count, 1) as f64;
         let factors = config.load_steps.iter().map(|step| step.factor);
         let input_rate = factors.fold(config.initial_load_factor, f64::max)
             * (f64::from(train_count) * 1e6 / REQUEST_PERIOD_US as f64
@@ -61,6 +63,7 @@ impl Sizing {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let thread_count = ((core_load / TARGET_UTILIZATION).ceil() as usize).min(core_count / 2);
         // Regions differ in size, so a process is planned to use 70% of its limit.
+        let set_count = count_sets(config, train_count, sensor_count, clusters.len()) as f64;
         let socket_count = set_count * REPLICA_COUNT as f64 / share_count;
         let process_count = process_file_limit.map_or(1, |limit| {
             (socket_count / (0.7 * limit as f64)).ceil().max(1.0) as usize
@@ -74,9 +77,11 @@ impl Sizing {
     }
 }
 
-fn count_sets(config: &LoadConfig, train_count: u32, sensor_count: u32) -> u64 {
-    u64::from(train_count.div_ceil(config.trains_per_connection))
+/// At its start, a train connects to every area.
+fn count_sets(config: &LoadConfig, train_count: u32, sensor_count: u32, area_count: usize) -> u64 {
+    u64::from(train_count.div_ceil(config.trains_per_connection)) * area_count as u64
         + u64::from(sensor_count.div_ceil(config.sensors_per_connection))
+        + (area_count as u64 - 1)
 }
 
 /// Raises the soft limit on open files to the hard limit, and returns it.
@@ -92,17 +97,31 @@ pub(crate) fn raise_open_file_limit() -> std::io::Result<u64> {
     Ok(maximum.unwrap_or(u64::MAX))
 }
 
-/// Loads the configuration before any change, so that a resumed railway has the same routes. Its
+/// Loads each area's configuration before any change, so that a resumed railway has the same routes. Its
 /// clients then follow the chain.
-pub(crate) fn load_cluster(config: &LoadConfig) -> Result<ClusterConfig, LoadError> {
-    Ok(ClusterConfig::load(&config.cluster_file)?.initial().clone())
+pub(crate) fn load_clusters(config: &LoadConfig) -> Result<Vec<ClusterConfig>, LoadError> {
+    let clusters = match &config.network_file {
+        Some(path) => NetworkConfig::load(path)?.clusters,
+        None => vec![ClusterConfig::load(&config.cluster_file)?],
+    };
+    Ok(clusters.iter().map(|it| it.initial().clone()).collect())
+}
+
+/// What the threads share if the load drives a network.
+pub(crate) struct NetworkSetup {
+    pub(crate) network: Network,
+    pub(crate) merged: MergedLayout,
+    pub(crate) failing_areas: Vec<AreaId>,
 }
 
 /// What the threads of one process share.
 pub(crate) struct Setup {
     pub(crate) config: LoadConfig,
-    pub(crate) cluster: ClusterConfig,
-    pub(crate) keys: ProvisioningKeys,
+    /// By area.
+    pub(crate) clusters: Vec<ClusterConfig>,
+    /// By area.
+    pub(crate) keys: Vec<ProvisioningKeys>,
+    pub(crate) network: Option<Arc<NetworkSetup>>,
     pub(crate) plan: Arc<Plan>,
     pub(crate) send_interval_us: u64,
     /// Over all shares.
@@ -113,16 +132,45 @@ pub(crate) struct Setup {
 pub(crate) type IndexedRegion = (usize, Region);
 
 impl Setup {
+    pub(crate) fn derive_train_keys(&self, area: AreaId, train_index: u32) -> DeviceKeys {
+        let device = DeviceId(self.clusters[area.index()].roster.sensor_count + train_index);
+        self.keys[area.index()].derive_keys(device, 0)
+    }
+
     /// Loads the files, and returns the regions of the process at `process_index`.
     pub(crate) fn load(
         config: LoadConfig,
         sizing: Sizing,
         process_index: usize,
     ) -> Result<(Self, Vec<IndexedRegion>), LoadError> {
-        let cluster = load_cluster(&config)?;
-        let keys = ProvisioningKeys::load(&config.provisioning_file, cluster.cluster_id)?;
-        let train_count = config.train_count.unwrap_or(cluster.roster.train_count);
-        let plan = Arc::new(Plan::new(cluster.load_layout()?, train_count, config.seed)?);
+        let clusters = load_clusters(&config)?;
+        let (mut key_files, mut network) = (vec![config.provisioning_file.clone()], None);
+        if let Some(path) = &config.network_file {
+            let files = NetworkConfig {
+                clusters: clusters.clone(),
+                ..NetworkConfig::load(path)?
+            };
+            let layouts = files.load_network()?;
+            key_files = Vec::from_iter(
+                files
+                    .list_directories()
+                    .iter()
+                    .map(|it| it.get_provisioning_file()),
+            );
+            network = Some(Arc::new(NetworkSetup {
+                merged: layouts.merge(&files.load_crossing_routes()?)?,
+                network: layouts,
+                failing_areas: config.failing_areas.iter().copied().map(AreaId).collect(),
+            }));
+        }
+        let keys = (key_files.iter().zip(&clusters))
+            .map(|(path, cluster)| ProvisioningKeys::load(path, cluster.cluster_id))
+            .collect::<Result<_, _>>()?;
+        let train_count = config.train_count.unwrap_or(clusters[0].roster.train_count);
+        let plan = Arc::new(match &network {
+            Some(network) => Plan::for_network(&network.merged, train_count, config.seed)?,
+            None => Plan::new(clusters[0].load_layout()?, train_count, config.seed)?,
+        });
         // Consecutive regions form a share, so shares do not depend on their thread counts.
         let regions = plan.split_regions(config.share.count * sizing.thread_count);
         let region_count = regions.len();
@@ -137,6 +185,7 @@ impl Setup {
                 &config,
                 region.trains.len() as u32,
                 region.blocks.len() as u32,
+                clusters.len(),
             );
             (set_count + DISPATCHER_SET_COUNT) * REPLICA_COUNT as u64 + THREAD_FILE_COUNT
         };
@@ -152,8 +201,9 @@ impl Setup {
         Ok((
             Self {
                 config,
-                cluster,
+                clusters,
                 keys,
+                network,
                 plan,
                 send_interval_us,
                 region_count,

@@ -34,7 +34,7 @@ impl Worker {
     pub(crate) fn new(setup: Arc<Setup>, region: IndexedRegion) -> Result<Self, LoadError> {
         let config = &setup.config;
         Ok(Self {
-            transport: Transport::new(setup.cluster.get_device_addresses())?,
+            transport: Transport::new(setup.clusters[0].get_device_addresses())?,
             network: EmulatedNetwork::new(
                 Fleet::new(setup.clone(), region)?,
                 config.device_round_trip_ms,

@@ -12,6 +12,7 @@
 //! berth of its own route, and each route has more berths than trains.
 
 mod error;
+mod long_distance;
 mod occupancy;
 mod plan;
 mod region;

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
-use vumara_layout::{BlockId, Layout};
+use vumara_layout::{BlockId, Layout, MergedLayout, Route};
 
 use crate::RailwayError;
+use crate::long_distance::join_routes;
 use crate::route::{Circuit, compute_min_berth_length_m, group_circuits, list_passages};
 use crate::route_search::search_routes;
 
@@ -52,7 +53,7 @@ pub struct Plan {
 
 /// The most trains that can run on `layout` without deadlock. Traffic is slow near this count.
 pub fn count_train_capacity(layout: &Layout) -> Result<u32, RailwayError> {
-    Ok(sum_capacities(&build_circuits(layout)?))
+    Ok(sum_capacities(&build_circuits(layout, layout.routes())?))
 }
 
 /// A train count at which traffic flows freely on an imported `layout`: an eighth of its capacity.
@@ -74,9 +75,9 @@ fn discard_unneeded_shuttles(circuits: &mut Vec<Circuit>, train_count: u32) {
     }
 }
 
-fn build_circuits(layout: &Layout) -> Result<Vec<Circuit>, RailwayError> {
+fn build_circuits(layout: &Layout, routes: &[Route]) -> Result<Vec<Circuit>, RailwayError> {
     let min_berth_length_m = compute_min_berth_length_m(layout);
-    if layout.routes().is_empty() {
+    if routes.is_empty() {
         let circuits = search_routes(layout, min_berth_length_m);
         // If no two long blocks are connected, shorter trains can still run.
         return Ok(if circuits.is_empty() {
@@ -86,8 +87,7 @@ fn build_circuits(layout: &Layout) -> Result<Vec<Circuit>, RailwayError> {
         });
     }
     let mut passage_counts = vec![0u8; layout.block_count() as usize];
-    for block in layout
-        .routes()
+    for block in routes
         .iter()
         .flat_map(|route| list_passages(layout, &route.segments))
     {
@@ -96,8 +96,7 @@ fn build_circuits(layout: &Layout) -> Result<Vec<Circuit>, RailwayError> {
     let is_berth = |block: BlockId| {
         passage_counts[block.index()] == 1 && layout.block_length_m(block) >= min_berth_length_m
     };
-    let routes = layout.routes().iter().enumerate();
-    routes
+    (routes.iter().enumerate())
         .map(|(route_index, route)| {
             Circuit::new(layout, &route.segments, is_berth).map_err(|reason| {
                 RailwayError::UnusableRoute {
@@ -113,7 +112,35 @@ fn build_circuits(layout: &Layout) -> Result<Vec<Circuit>, RailwayError> {
 impl Plan {
     /// Places `train_count` trains on the layout's routes. If it declares none, finds routes.
     pub fn new(layout: Arc<Layout>, train_count: u32, seed: u64) -> Result<Self, RailwayError> {
-        let mut circuits = build_circuits(&layout)?;
+        let circuits = build_circuits(&layout, layout.routes())?;
+        Self::from_circuits(layout, circuits, train_count, seed)
+    }
+
+    /// Like [`Self::new`], on a network. Declared routes that turn round on either side of a border
+    /// are joined into long-distance routes, and trains count their crossings.
+    pub fn for_network(
+        merged: &MergedLayout,
+        train_count: u32,
+        seed: u64,
+    ) -> Result<Self, RailwayError> {
+        let (layout, get_area) = (merged.layout(), |block| merged.to_network_block(block).area);
+        let mut circuits = build_circuits(layout, &join_routes(layout, get_area))?;
+        for Circuit { steps, .. } in &mut circuits {
+            let mut previous_area = steps.last().map(|step| get_area(step.block));
+            for step in steps {
+                let area = get_area(step.block);
+                step.follows_border = previous_area.replace(area) != Some(area);
+            }
+        }
+        Self::from_circuits(layout.clone(), circuits, train_count, seed)
+    }
+
+    fn from_circuits(
+        layout: Arc<Layout>,
+        mut circuits: Vec<Circuit>,
+        train_count: u32,
+        seed: u64,
+    ) -> Result<Self, RailwayError> {
         let train_capacity = sum_capacities(&circuits);
         if train_count > train_capacity {
             return Err(RailwayError::TooManyTrains {

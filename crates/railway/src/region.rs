@@ -20,7 +20,7 @@ impl Plan {
     /// Returns `region_count` regions (at least 1) that together have every train and block once.
     ///
     /// Routes that share track stay together, so sizes are equal only to within one such group: at
-    /// most one hub of a generated layout. Regions of a small layout may be empty.
+    /// most one hub of a generated layout, or those that long-distance routes join. Regions of a small layout may be empty.
     pub fn split_regions(&self, region_count: usize) -> Vec<Region> {
         let region_count = region_count.max(1);
         let mut regions = vec![Region::default(); region_count];

@@ -19,6 +19,8 @@ pub(crate) struct Step {
     pub is_stop: bool,
     /// The next step is this segment's reverse.
     pub reverses: bool,
+    /// The previous step is in another area.
+    pub follows_border: bool,
 }
 
 pub(crate) struct Circuit {
@@ -72,6 +74,7 @@ impl Circuit {
                 is_berth,
                 is_stop: reverses || is_berth && layout.is_platform(block),
                 reverses,
+                follows_border: false,
             }
         };
         let mut steps: Vec<Step> = pair_with_next(segments).map(annotate).collect();

@@ -14,6 +14,8 @@ pub struct Statistics {
     pub distance_m: u64,
     /// How often a train's head has crossed from a berth into shared track since then.
     pub junction_entry_count: u64,
+    /// How often a train's head has crossed into another area since then.
+    pub border_crossing_count: u64,
     /// How often a train entered a block that another train physically occupied, other than to
     /// couple on sight, or ran into the train that it was to couple to.
     pub collision_count: u64,
@@ -34,6 +36,7 @@ impl std::iter::Sum for Statistics {
             blocks_entered: total.blocks_entered + part.blocks_entered,
             distance_m: total.distance_m + part.distance_m,
             junction_entry_count: total.junction_entry_count + part.junction_entry_count,
+            border_crossing_count: total.border_crossing_count + part.border_crossing_count,
             collision_count: total.collision_count + part.collision_count,
             moved_train_count: total.moved_train_count + part.moved_train_count,
             handover_train_count: total.handover_train_count + part.handover_train_count,

@@ -55,6 +55,7 @@ pub(crate) struct Train {
     pub entered_block_count: u64,
     pub distance_m: f64,
     pub junction_entry_count: u64,
+    pub border_crossing_count: u64,
     pub has_handover: bool,
 }
 
@@ -105,6 +106,7 @@ impl Train {
             entered_block_count: 0,
             distance_m: 0.0,
             junction_entry_count: 0,
+            border_crossing_count: 0,
             has_handover: false,
         }
     }
@@ -225,6 +227,7 @@ impl Train {
             let step = circuit.get_step(self.head_position);
             self.head_remaining_m += f64::from(step.length_m);
             self.entered_block_count += 1;
+            self.border_crossing_count += u64::from(step.follows_border);
             self.junction_entry_count +=
                 u64::from(!step.is_berth && circuit.get_step(self.head_position - 1).is_berth);
             let sighted_train = self.sighted_train.map(|(train, _)| train);

@@ -11,7 +11,8 @@ use model::{Model, Policy};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use vumara_layout::{
-    GeneratorConfig, Layout, LayoutBuilder, Point, Route, SegmentId, generate_layout,
+    AreaBlocks, Assignment, GeneratorConfig, Layout, LayoutBuilder, Point, Route, SegmentId,
+    generate_layout,
 };
 use vumara_layout_import::{ImportOptions, import_layout};
 use vumara_railway::{Plan, Railway, RailwayError, Statistics, count_train_capacity};
@@ -363,5 +364,38 @@ fn rescuer_couples_only_if_it_runs_on_sight() {
             has_collided,
             "{statistics:?}"
         );
+    }
+}
+
+#[test]
+fn long_distance_routes_cross_the_borders_between_hubs() {
+    for generate in [generate_layout, vumara_layout::generate_through_layout] {
+        let config = GeneratorConfig {
+            train_count: 400,
+            sensor_count: 6000,
+            ..GeneratorConfig::default()
+        };
+        let layout = generate(&config).unwrap();
+        let hub_name = layout
+            .block_name(vumara_layout::BlockId(0))
+            .split('-')
+            .next()
+            .unwrap();
+        let areas =
+            [("hub", format!("{hub_name}-*")), ("rest", "*".to_owned())].map(|(name, blocks)| {
+                AreaBlocks {
+                    name: name.into(),
+                    blocks: vec![blocks],
+                }
+            });
+        let partition = layout
+            .partition(&Assignment::from_lists(&layout, &areas).unwrap())
+            .unwrap();
+        assert_eq!(partition.crossing_routes, []);
+        let merged = partition.network.merge(&[]).unwrap();
+        let plan = Arc::new(Plan::for_network(&merged, config.train_count, 1).unwrap());
+        let statistics = Model::for_region(&plan, plan.split_regions(1).remove(0), 20.0).run(300);
+        assert_safe_and_moving(statistics);
+        assert!(statistics.border_crossing_count > 20, "{statistics:?}");
     }
 }

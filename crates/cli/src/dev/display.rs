@@ -6,20 +6,22 @@ use std::time::Duration;
 use vumara_load::{LoadResult, Progress, WaitSummary};
 use vumara_protocol::REPLICA_COUNT;
 
-use super::setup::LocalCluster;
+use super::setup::LocalRailway;
 
 pub struct Display {
     output: Stdout,
     /// On a terminal the live line overwrites itself. Elsewhere each is a line of its own.
     is_terminal: bool,
+    area_count: usize,
     previous: (Duration, Progress),
 }
 
 impl Display {
-    pub fn new(output: Stdout) -> Self {
+    pub fn new(output: Stdout, area_count: usize) -> Self {
         Self {
             is_terminal: output.is_terminal(),
             output,
+            area_count,
             previous: Default::default(),
         }
     }
@@ -29,18 +31,22 @@ impl Display {
         writeln!(self.output, "{erase}{message}")
     }
 
-    pub fn print_introduction(&mut self, cluster: &LocalCluster) -> io::Result<()> {
-        let path = cluster.directory.0.display();
+    pub fn print_introduction(&mut self, cluster: &LocalRailway) -> io::Result<()> {
+        let (path, first_path) = (cluster.path.display(), cluster.directories[0].0.display());
+        let (name, areas, subject) = match self.area_count {
+            1 => ("cluster", String::new(), "it"),
+            count => ("network", format!("{count} areas of "), "an area"),
+        };
         self.print_message(&format!(
-            "{} the cluster in {path}: {REPLICA_COUNT} replicas, {} trains, {} sensors\n\
-             Inspect it with: vumara status --cluster {path}",
+            "{} the {name} in {path}: {areas}{REPLICA_COUNT} replicas, {} trains, {} sensors\n\
+             Inspect {subject} with: vumara status --cluster {first_path}",
             if cluster.is_new {
                 "Created"
             } else {
                 "Resuming"
             },
             cluster.train_count,
-            cluster.config.roster.sensor_count
+            cluster.sensor_count
         ))
     }
 
@@ -66,10 +72,11 @@ impl Display {
             WaitSummary { p50_ms, max_ms, .. } => format!("p50 {p50_ms:.0} ms, max {max_ms:.0} ms"),
         };
         let line = format!(
-            "{:>4} s  {:.0} requests/s, {:.0} reports/s | {waits} | {running_count}/{REPLICA_COUNT} up | {} collisions",
+            "{:>4} s  {:.0} requests/s, {:.0} reports/s | {waits} | {running_count}/{} up | {} collisions",
             elapsed.as_secs(),
             get_rate(progress.request_count - previous.request_count),
             get_rate(progress.report_count - previous.report_count),
+            self.area_count * REPLICA_COUNT,
             progress.collision_count
         );
         if self.is_terminal {
@@ -99,6 +106,13 @@ impl Display {
         self.print_message(&format!(
             "  railway:  {} authorities extended, {} blocks entered, {} collisions, {} deadlocked trains",
             result.extended_count, railway.blocks_entered, railway.collision_count, railway.deadlocked_train_count
-        ))
+        ))?;
+        if self.area_count > 1 {
+            self.print_message(&format!(
+                "  borders:  {} crossings",
+                railway.border_crossing_count
+            ))?;
+        }
+        Ok(())
     }
 }

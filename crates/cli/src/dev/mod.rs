@@ -1,4 +1,4 @@
-//! `vumara dev`: a local cluster under the simulated railway.
+//! `vumara dev`: a local cluster or network under the simulated railway.
 
 mod display;
 mod observer;
@@ -16,7 +16,7 @@ use vumara_load::{LoadConfig, LoadGenerator};
 pub use self::setup::Arguments;
 use display::Display;
 use observer::Observer;
-use setup::LocalCluster;
+use setup::LocalRailway;
 
 /// Keeps every process far below a limit of 1,024 open files.
 const CONNECTION_SETS_PER_CLASS: u32 = 4;
@@ -27,22 +27,27 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let interrupt = Interrupt::install()?;
-    let cluster = LocalCluster::open(&arguments)?;
-    let mut display = Display::new(io::stdout());
+    let cluster = LocalRailway::open(&arguments)?;
+    let mut display = Display::new(io::stdout(), cluster.directories.len());
     display.print_introduction(&cluster)?;
-    let directory = &cluster.directory;
-    let mut replicas = Replicas::start(&std::env::current_exe()?, std::slice::from_ref(directory))?;
-    let mut observer = Observer::start(directory, cluster.observer_address)?;
-    display.print_message(&format!("Dashboard: http://{}/", observer.address))?;
+    let directory = &cluster.directories[0];
+    let mut replicas = Replicas::start(&std::env::current_exe()?, &cluster.directories)?;
+    let mut observers = Vec::new();
+    for (directory, &address) in cluster.directories.iter().zip(&cluster.observer_addresses) {
+        observers.push(Observer::start(directory, address)?);
+        let area = (directory
+            .0
+            .file_name()
+            .filter(|_| cluster.network_file.is_some()))
+        .map_or_else(String::new, |name| format!(" of {}", name.display()));
+        display.print_message(&format!("Dashboard{area}: http://{address}/"))?;
+    }
     let mut generator = LoadGenerator::start(LoadConfig {
+        network_file: cluster.network_file.clone(),
         train_count: Some(cluster.train_count),
         motion_speedup: arguments.motion_speedup.into(),
         trains_per_connection: cluster.train_count.div_ceil(CONNECTION_SETS_PER_CLASS),
-        sensors_per_connection: cluster
-            .config
-            .roster
-            .sensor_count
-            .div_ceil(CONNECTION_SETS_PER_CLASS),
+        sensors_per_connection: cluster.sensor_count.div_ceil(CONNECTION_SETS_PER_CLASS),
         send_interval_us: Some(cluster.tick_interval_us / 2),
         ..LoadConfig::new(
             directory.get_cluster_file(),
@@ -67,7 +72,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             "only ready_device_count={} of device_count={} after timeout={STARTUP_TIMEOUT:?}: see the logs in {}",
             progress.ready_device_count,
             progress.device_count,
-            directory.0.display()
+            cluster.path.display()
         );
         thread::sleep(TICK);
     }
@@ -83,7 +88,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         for message in replicas
             .restart_exited()?
             .into_iter()
-            .chain(observer.poll_exit())
+            .chain(observers.iter_mut().filter_map(Observer::poll_exit))
         {
             display.print_message(&message)?;
         }

@@ -14,7 +14,6 @@ const MAX_AUDIT_LOG_MIB: &str = "1024";
 
 /// Dropping it kills the process, which the audit log tolerates.
 pub struct Observer {
-    pub address: SocketAddr,
     child: Option<ChildProcess>,
 }
 
@@ -29,7 +28,6 @@ impl Observer {
         // There may be no log of a previous run.
         let _ = fs::rename(&log_file, log_file.with_extension("previous.log"));
         Ok(Self {
-            address,
             child: Some(ChildProcess::spawn(command, &log_file, &[])?),
         })
     }

@@ -8,14 +8,17 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use vumara_config::{
-    ClusterConfig, ClusterDirectory, FormatVersion, Visibility, read_toml, write_toml,
+    ClusterConfig, ClusterDirectory, FormatVersion, NetworkConfig, NetworkDirectory, Visibility,
+    read_toml, write_toml,
 };
 use vumara_launcher::{PortReservations, move_cluster_addresses, reserve_cluster_addresses};
-use vumara_layout::{GeneratorConfig, Layout, generate_layout};
+use vumara_layout::{
+    Assignment, GeneratorConfig, Layout, MAX_AREA_COUNT, generate_layout, generate_through_layout,
+};
 use vumara_layout_import::{ImportOptions, import_layout};
 use vumara_protocol::{Digest, ReplicaId};
 use vumara_railway::{count_train_capacity, suggest_train_count};
-use vumara_server::{InitOptions, ReplicaConfig, initialize_cluster};
+use vumara_server::{InitOptions, ReplicaConfig, initialize_cluster, initialize_network};
 
 use crate::arguments::DEFAULT_CLUSTER_DIRECTORY;
 use crate::observer::DEFAULT_ADDRESS;
@@ -34,10 +37,14 @@ pub struct Arguments {
     /// The trains of a new cluster [default: 4000, or what suits --layout]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     pub(super) train_count: Option<u32>,
+    /// Divide the track of a new railway among this many clusters, whose trains cross the borders
+    /// [default: 1]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=MAX_AREA_COUNT as i64))]
+    pub(super) area_count: Option<u32>,
     /// How much faster than real time the trains move
     #[arg(long, value_name = "FACTOR", default_value_t = 5, value_parser = clap::value_parser!(u16).range(1..=1_000))]
     pub(super) motion_speedup: u16,
-    /// The first of 29 consecutive loopback ports: 4 for each replica, and then the dashboard's
+    /// The first of 29 consecutive loopback ports per area: 4 for each replica, and then the dashboards'
     /// [default: any free ones]
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..=65_507))]
     pub(super) base_port: Option<u16>,
@@ -58,20 +65,28 @@ const TICK_INTERVAL_US: u64 = 10_000;
 struct RailwayFile {
     format_version: FormatVersion,
     train_count: u32,
+    /// That of the track that a network was divided from.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    layout_digest: Option<Digest>,
 }
 
-pub struct LocalCluster {
-    pub directory: ClusterDirectory,
-    pub config: ClusterConfig,
+/// One cluster, or one for each area of a network.
+pub struct LocalRailway {
+    pub path: PathBuf,
+    /// By area.
+    pub directories: Vec<ClusterDirectory>,
+    pub network_file: Option<PathBuf>,
+    pub sensor_count: u32,
     pub is_new: bool,
     pub train_count: u32,
     pub tick_interval_us: u64,
-    pub observer_address: SocketAddr,
+    /// By area.
+    pub observer_addresses: Vec<SocketAddr>,
     _ports: PortReservations,
     _lock: File,
 }
 
-impl LocalCluster {
+impl LocalRailway {
     pub fn open(arguments: &Arguments) -> Result<Self> {
         let directory = ClusterDirectory(arguments.data_dir.clone());
         let import =
@@ -82,38 +97,44 @@ impl LocalCluster {
         let lock = lock_directory(&directory.0)?;
         let mut ports = (arguments.base_port)
             .map_or_else(PortReservations::default, PortReservations::from_base_port);
-        let is_new = !directory.get_cluster_file().exists();
-        let (config, train_count) = match is_new {
-            true => create_cluster(&directory, layout, arguments.train_count, &mut ports)?,
-            false => reopen_cluster(&directory, layout, arguments, &mut ports)?,
+        let network_file = NetworkDirectory(directory.0.clone()).get_network_file();
+        let is_new = !directory.get_cluster_file().exists() && !network_file.exists();
+        let (clusters, railway) = match is_new {
+            true => create_railway(&directory, layout, arguments, &mut ports)?,
+            false => reopen_railway(&directory, layout, arguments, &mut ports)?,
         };
-        let observer_address =
-            match arguments.base_port.is_none() && ports.try_reserve(DEFAULT_ADDRESS) {
-                true => DEFAULT_ADDRESS,
-                false => ports.reserve_address()?,
-            };
+        let observer_addresses = (0..clusters.len()).map(|area| {
+            match area == 0 && arguments.base_port.is_none() && ports.try_reserve(DEFAULT_ADDRESS) {
+                true => Ok(DEFAULT_ADDRESS),
+                false => ports.reserve_address(),
+            }
+        });
+        let observer_addresses = observer_addresses.collect::<Result<_>>()?;
         let railway_path = directory.0.join(RAILWAY_FILE);
         if !railway_path.exists() {
-            let railway = RailwayFile {
-                format_version: FormatVersion,
-                train_count,
-            };
             write_toml(&railway_path, Visibility::Public, &railway)?;
         }
-        let first_replica = directory.get_replica_file(ReplicaId::FIRST);
+        let directories = Vec::from_iter(clusters.iter().map(get_directory));
+        let first_replica = directories[0].get_replica_file(ReplicaId::FIRST);
         Ok(Self {
             tick_interval_us: ReplicaConfig::load(&first_replica)?
                 .consensus
                 .min_tick_interval_us,
-            directory,
-            config,
+            path: directory.0,
+            directories,
+            network_file: network_file.exists().then_some(network_file),
+            sensor_count: clusters.iter().map(|it| it.roster.sensor_count).sum(),
             is_new,
-            observer_address,
-            train_count,
+            observer_addresses,
+            train_count: railway.train_count,
             _ports: ports,
             _lock: lock,
         })
     }
+}
+
+fn get_directory(cluster: &ClusterConfig) -> ClusterDirectory {
+    ClusterDirectory(cluster.path.parent().unwrap_or(&cluster.path).into())
 }
 
 fn lock_directory(path: &Path) -> Result<File> {
@@ -135,12 +156,13 @@ fn choose_train_count(layout: &Layout, requested_count: Option<u32>) -> Result<u
     Ok(train_count)
 }
 
-fn create_cluster(
+fn create_railway(
     directory: &ClusterDirectory,
     layout: Option<Layout>,
-    train_count: Option<u32>,
+    arguments: &Arguments,
     ports: &mut PortReservations,
-) -> Result<(ClusterConfig, u32)> {
+) -> Result<(Vec<ClusterConfig>, RailwayFile)> {
+    let (train_count, area_count) = (arguments.train_count, arguments.area_count.unwrap_or(1));
     let (train_count, layout) = match layout {
         Some(layout) => {
             layout.check_new_layout_rules()?;
@@ -149,9 +171,13 @@ fn create_cluster(
         None => {
             let train_count = train_count.unwrap_or(DEFAULT_TRAIN_COUNT);
             let sensor_count = MIN_BLOCK_COUNT.max(train_count * BLOCKS_PER_TRAIN);
+            let generate = match area_count {
+                1 => generate_layout,
+                _ => generate_through_layout,
+            };
             (
                 train_count,
-                generate_layout(&GeneratorConfig {
+                generate(&GeneratorConfig {
                     train_count,
                     sensor_count,
                     ..GeneratorConfig::default()
@@ -159,36 +185,68 @@ fn create_cluster(
             )
         }
     };
-    let options = InitOptions::new(
-        Arc::new(layout),
-        train_count + SPARE_TRAIN_COUNT,
-        ports.reserve_replica_addresses()?,
-    );
-    let config = initialize_cluster(&directory.0, &options)?;
-    for replica in ReplicaId::all() {
-        ReplicaConfig::edit_file(directory, replica, |config| {
-            config.consensus.min_tick_interval_us = TICK_INTERVAL_US;
-            // Seven archives share this disk.
-            config.archive.max_mib = Some(128);
-        })?;
+    let railway = RailwayFile {
+        format_version: FormatVersion,
+        train_count,
+        layout_digest: (area_count > 1).then(|| Digest(layout.digest())),
+    };
+    let mut create_options = |layout| {
+        let addresses = ports.reserve_replica_addresses()?;
+        Ok(InitOptions::new(
+            layout,
+            train_count + SPARE_TRAIN_COUNT,
+            addresses,
+        ))
+    };
+    let clusters = if area_count == 1 {
+        vec![initialize_cluster(
+            &directory.0,
+            &create_options(Arc::new(layout))?,
+        )?]
+    } else {
+        let assignment = Assignment::from_weights(&layout, &vec![1; area_count as usize])?;
+        let partition = layout.partition(&assignment)?;
+        initialize_network(&directory.0, &partition, |_, layout| create_options(layout))?.clusters
+    };
+    for directory in clusters.iter().map(get_directory) {
+        for replica in ReplicaId::all() {
+            ReplicaConfig::edit_file(&directory, replica, |config| {
+                config.consensus.min_tick_interval_us = TICK_INTERVAL_US;
+                // All archives share this disk.
+                config.archive.max_mib = Some(128);
+            })?;
+        }
     }
-    Ok((config, train_count))
+    Ok((clusters, railway))
 }
 
-fn reopen_cluster(
+fn reopen_railway(
     directory: &ClusterDirectory,
     layout: Option<Layout>,
     arguments: &Arguments,
     ports: &mut PortReservations,
-) -> Result<(ClusterConfig, u32)> {
-    let requested_count = arguments.train_count;
-    let config = ClusterConfig::load(&directory.get_cluster_file())?
-        .initial()
-        .clone();
-    let path = directory.0.display();
+) -> Result<(Vec<ClusterConfig>, RailwayFile)> {
+    let (requested_count, path) = (arguments.train_count, directory.0.display());
+    let clusters = match directory.get_cluster_file().exists() {
+        true => vec![ClusterConfig::load(&directory.get_cluster_file())?],
+        false => NetworkConfig::load(&directory.0)?.clusters,
+    };
+    let (config, area_count) = (clusters[0].initial(), clusters.len() as u32);
+    if let Some(count) = arguments.area_count.filter(|&count| count != area_count) {
+        bail!(
+            "--area-count={count} differs from area_count={area_count} in {path}: choose another --data-dir"
+        );
+    }
+    let railway_path = directory.0.join(RAILWAY_FILE);
+    let stored_railway: Option<RailwayFile> = (railway_path.exists())
+        .then(|| read_toml(&railway_path, Visibility::Public))
+        .transpose()?;
+    let layout_digest = stored_railway.as_ref().and_then(|it| it.layout_digest);
     ensure!(
         layout.is_none_or(|layout| {
-            let is_match = |layout: &Layout| Digest(layout.digest()) == config.layout_digest;
+            let is_match = |layout: &Layout| {
+                Digest(layout.digest()) == layout_digest.unwrap_or(config.layout_digest)
+            };
             // A cluster may have been created from an import without details, origin or stations.
             let mut layout = layout;
             is_match(&layout)
@@ -205,10 +263,14 @@ fn reopen_cluster(
         }),
         "--layout differs from the layout of the cluster in {path}: choose another --data-dir, or omit --layout"
     );
-    let railway_path = directory.0.join(RAILWAY_FILE);
-    let train_count = match railway_path.exists() {
-        true => read_toml::<RailwayFile>(&railway_path, Visibility::Public)?.train_count,
-        false => choose_train_count(&*config.load_layout()?, requested_count)?
+    let train_count = match stored_railway {
+        Some(railway) => railway.train_count,
+        None if area_count > 1 => {
+            let network = NetworkConfig::load(&directory.0)?;
+            let merged = (network.load_network()?).merge(&network.load_crossing_routes()?)?;
+            choose_train_count(merged.layout(), requested_count)?.min(config.roster.train_count)
+        }
+        None => choose_train_count(&*config.load_layout()?, requested_count)?
             .min(config.roster.train_count),
     };
     if let Some(count) = requested_count.filter(|&count| count != train_count) {
@@ -216,6 +278,23 @@ fn reopen_cluster(
             "--train-count={count} differs from train_count={train_count} of the cluster in {path}: choose another --data-dir"
         );
     }
+    let reopen_cluster = |cluster| reopen_cluster(&get_directory(cluster), arguments, ports);
+    let railway = RailwayFile {
+        format_version: FormatVersion,
+        train_count,
+        layout_digest,
+    };
+    Ok((
+        clusters.iter().map(reopen_cluster).collect::<Result<_>>()?,
+        railway,
+    ))
+}
+
+fn reopen_cluster(
+    directory: &ClusterDirectory,
+    arguments: &Arguments,
+    ports: &mut PortReservations,
+) -> Result<ClusterConfig> {
     // A replica that runs already holds its ports, which must then not be reassigned.
     for replica in ReplicaId::all() {
         let config_path = directory.get_replica_file(replica);
@@ -226,9 +305,8 @@ fn reopen_cluster(
             lock_directory(&data_directory)?;
         }
     }
-    let config = match arguments.base_port {
-        Some(_) => move_cluster_addresses(directory, ports)?,
-        None => reserve_cluster_addresses(directory, ports)?,
-    };
-    Ok((config, train_count))
+    match arguments.base_port {
+        Some(_) => move_cluster_addresses(directory, ports),
+        None => reserve_cluster_addresses(directory, ports),
+    }
 }

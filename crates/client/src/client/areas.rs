@@ -5,7 +5,7 @@ use vumara_crossing::AreaPermission;
 use vumara_protocol::DeviceId;
 
 use super::Client;
-use crate::{DeviceHandle, GroupId, Micros, TrainHandle};
+use crate::{DeviceHandle, GroupId, Micros, Ticket, TrainHandle};
 
 impl Client {
     pub(crate) fn has_device(&self, device: DeviceId) -> bool {
@@ -19,11 +19,11 @@ impl Client {
         requested_us: Micros,
         train: TrainHandle,
         request: &Request,
-    ) {
+    ) -> Ticket {
         self.height_probed_us = now;
         let train = &mut self.trains[train.0 as usize];
         train.network_request_us = Some(requested_us);
-        train.send_request(now, request, request.encode(), &mut self.outbox);
+        train.send_request(now, request, request.encode(), &mut self.outbox)
     }
 
     /// Returns what this area permits `train` on `segment`. `is_ahead` tells whether a segment is

@@ -20,7 +20,7 @@ pub use self::request::{NetworkClientError, NetworkRequest};
 use self::train::{AreaSession, NetworkTrain};
 use crate::blocking::check_session;
 use crate::{
-    Client, ClientError, DeviceHandle, Event, GroupId, Micros, SessionStatus, TrainHandle,
+    Client, ClientError, DeviceHandle, Event, GroupId, Micros, SessionStatus, Ticket, TrainHandle,
     UsageError,
 };
 
@@ -253,13 +253,14 @@ impl NetworkClient {
     /// can cause further requests, which renew no permission beyond the lifetime of this one. From
     /// this call on, [`Self::get_permitted_blocks`] omits every block that `request` does not retain.
     ///
+    /// Returns the areas that got a request at once, each with its ticket in that area's events.
     /// After an error nothing was sent, and the previous request still applies.
     pub fn send_request(
         &mut self,
         now: Micros,
         handle: NetworkTrainHandle,
         request: &NetworkRequest,
-    ) -> Result<(), NetworkClientError> {
+    ) -> Result<Vec<(AreaId, Ticket)>, NetworkClientError> {
         request.check_path(&self.network)?;
         for run in request
             .get_path()
@@ -279,8 +280,7 @@ impl NetworkClient {
             NetworkRequest::Register { path } => train.planner.plan_registration(now, path),
             NetworkRequest::Move { path, marks } => train.planner.plan_move(now, path, *marks),
         };
-        train.send_requests(now, requests, &mut self.areas);
-        Ok(())
+        Ok(train.send_requests(now, requests, &mut self.areas))
     }
 
     /// Returns the blocks on which `train` may move at `now`, from its rear forward. The train must

@@ -6,7 +6,7 @@ use vumara_layout::AreaId;
 use vumara_protocol::{DeviceId, DeviceKeys};
 
 use super::{AreaClient, NetworkGroupId};
-use crate::{DeviceHandle, Micros, SessionStatus, TrainHandle, UsageError};
+use crate::{DeviceHandle, Micros, SessionStatus, Ticket, TrainHandle, UsageError};
 
 /// What a train is to one area's client.
 pub(super) enum AreaSession {
@@ -52,14 +52,16 @@ impl NetworkTrain {
         now: Micros,
         requests: Vec<(AreaId, Request)>,
         areas: &mut [AreaClient],
-    ) {
-        for (area, request) in requests {
-            if let (Some(handle), Some(requested_us)) = (self.find_handle(area), self.requested_us)
-            {
-                (areas[area.index()].client).send_area_request(now, requested_us, handle, &request);
-            }
-        }
+    ) -> Vec<(AreaId, Ticket)> {
+        let tickets = Vec::from_iter(requests.iter().filter_map(|&(area, ref request)| {
+            let (client, handle) = (&mut areas[area.index()].client, self.find_handle(area)?);
+            Some((
+                area,
+                client.send_area_request(now, self.requested_us?, handle, request),
+            ))
+        }));
         self.update_connections(areas);
+        tickets
     }
 
     pub(super) fn update_connections(&mut self, areas: &mut [AreaClient]) {

@@ -32,6 +32,7 @@ pub fn build_load_config(
         .iter()
         .filter(|occurrence| scenario.faults[occurrence.fault_index].isolate_devices)
         .map(|occurrence| Isolation {
+            area: scenario.faults[occurrence.fault_index].area,
             replicas: occurrence.replicas.iter().collect(),
             at_s: occurrence.start_s,
             duration_s: occurrence

@@ -49,7 +49,7 @@ pub struct LoadArguments {
 }
 
 pub fn run_load(arguments: LoadArguments) -> Result<ExitCode> {
-    let scenario = Scenario::load(&arguments.scenario)?;
+    let scenario = Scenario::load_for_cluster(&arguments.scenario)?;
     let interrupt = Interrupt::install()?;
     let directory = ClusterDirectory(arguments.cluster);
     let cluster = ClusterConfig::load(&directory.get_cluster_file())?;

@@ -27,7 +27,7 @@ pub struct StandaloneArguments {
 
 pub fn run_standalone(arguments: StandaloneArguments) -> Result<()> {
     let start = Instant::now();
-    let scenario = Scenario::load(&arguments.scenario)?;
+    let scenario = Scenario::load_for_cluster(&arguments.scenario)?;
     let config = ReplicaConfig::load(&arguments.config)?.resolve_paths(&arguments.config);
     let cluster = ClusterConfig::load(&config.cluster_file)?;
     let mut occurrences = expand_faults(&scenario, &cluster.replicas);

@@ -40,6 +40,8 @@ pub struct Report {
     pub valid: bool,
     pub violations: Vec<String>,
     pub requests: RequestReport,
+    /// In a network: the requests whose path names no area that has an outage. None is excluded.
+    pub unaffected_requests: WaitReport,
     pub reports: SensorReport,
     pub changed_reports: WaitReport,
     pub handovers: HandoverReport,
@@ -174,7 +176,7 @@ pub struct OutageReport {
     pub is_complete: bool,
 }
 
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub struct CheckSummary {
     pub duration_s: f64,
     pub violation_count: u64,
@@ -233,6 +235,7 @@ impl Report {
                 extended: load.extended_count,
                 repeated: load.repeated_request_count,
             },
+            unaffected_requests: summarize_waits(&load.unaffected_requests, &[]),
             reports: SensorReport {
                 inputs: summarize_waits(&load.reports, outages),
                 repeated: load.repeated_report_count,
@@ -328,9 +331,14 @@ impl Report {
     }
 
     fn compute_max_wait_ms(&self) -> f64 {
-        [&self.requests.inputs, &self.reports.inputs, &self.commands]
-            .iter()
-            .fold(0.0, |max_ms, class| class.waits.max_ms.max(max_ms))
+        [
+            &self.requests.inputs,
+            &self.unaffected_requests,
+            &self.reports.inputs,
+            &self.commands,
+        ]
+        .iter()
+        .fold(0.0, |max_ms, class| class.waits.max_ms.max(max_ms))
     }
 
     pub fn invalidate(&mut self, reason: String) {
@@ -338,14 +346,14 @@ impl Report {
         self.invalid_reasons.push(reason);
     }
 
+    /// Call it once per area.
     pub fn add_check(&mut self, (check, duration): (CheckReport, Duration)) {
         self.violations
             .extend(check.violations.iter().map(ToString::to_string));
-        self.check = Some(CheckSummary {
-            duration_s: convert_to_s(duration.as_micros() as u64),
-            violation_count: check.violation_count,
-            statistics: check.statistics,
-        });
+        let summary = self.check.get_or_insert_default();
+        summary.duration_s += convert_to_s(duration.as_micros() as u64);
+        summary.violation_count += check.violation_count;
+        summary.statistics = check.statistics.merge(summary.statistics.clone());
     }
 
     /// Writes the file, prints the summary, and returns the exit code.

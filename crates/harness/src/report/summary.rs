@@ -2,6 +2,8 @@
 
 use std::io::{self, IsTerminal, Write};
 
+use vumara_protocol::REPLICA_COUNT;
+
 use super::{DEADLINE_MS, Report, WaitReport};
 
 const MAX_LISTED_VIOLATIONS: usize = 10;
@@ -18,6 +20,7 @@ pub(super) fn print_summary(report: &Report) -> io::Result<()> {
     )?;
     for (name, inputs) in [
         ("requests", &report.requests.inputs),
+        ("unaffected", &report.unaffected_requests),
         ("reports", &report.reports.inputs),
         ("commands", &report.commands),
         ("handovers", &report.handovers.events),
@@ -28,7 +31,7 @@ pub(super) fn print_summary(report: &Report) -> io::Result<()> {
         if waits.offered > 0 {
             writeln!(
                 output,
-                "{name:<9} {:>10} {:>10} {excluded:>10} {:>9.2} {:>9.2} {:>9.2} {:>9.2}",
+                "{name:<10} {:>9} {:>10} {excluded:>10} {:>9.2} {:>9.2} {:>9.2} {:>9.2}",
                 waits.offered,
                 waits.answered,
                 waits.p50_ms,
@@ -50,6 +53,13 @@ pub(super) fn print_summary(report: &Report) -> io::Result<()> {
         railway.deadlocked_train_count,
         100.0 * report.railway.handover_share
     )?;
+    if report.unaffected_requests.waits.offered + railway.border_crossing_count > 0 {
+        writeln!(
+            output,
+            "borders: {} crossings",
+            railway.border_crossing_count
+        )?;
+    }
     for fault in &report.faults {
         writeln!(
             output,
@@ -73,7 +83,7 @@ pub(super) fn print_summary(report: &Report) -> io::Result<()> {
     if let Some(check) = &report.check {
         writeln!(
             output,
-            "history: {} inputs in {} batches checked in {} s, {} violations",
+            "history: {} inputs in {} batches checked in {:.3} s, {} violations",
             check.statistics.input_count,
             check.statistics.batch_count,
             check.duration_s,
@@ -114,13 +124,17 @@ fn print_replicas(report: &Report, output: &mut impl Write) -> io::Result<()> {
         )?;
     }
     for (index, replica) in report.replicas.iter().enumerate() {
+        let name = match report.replicas.len() {
+            REPLICA_COUNT => index.to_string(),
+            _ => format!("{}/{}", index / REPLICA_COUNT, index % REPLICA_COUNT),
+        };
         let is_complete = replica
             .restarts
             .last()
             .is_none_or(|restart| restart.is_complete);
         writeln!(
             output,
-            "{index:<8} {:<14} {:>6.2} {:>9.0} {:>11.1} {:>9} {:>12}{}",
+            "{name:<8} {:<14} {:>6.2} {:>9.0} {:>11.1} {:>9} {:>12}{}",
             replica.implementation,
             replica.cpu_s / report.duration_s,
             replica.peak_rss_bytes as f64 / MEBIBYTE,

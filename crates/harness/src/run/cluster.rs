@@ -5,13 +5,14 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use vumara_adversary::FaultSwitch;
 use vumara_client::read_monotonic_us;
 use vumara_config::{ClusterConfig, ClusterDirectory, ProvisioningKeys};
 use vumara_launcher::PortReservations;
+use vumara_layout::Assignment;
 use vumara_protocol::{ReplicaId, ReplicaMask};
-use vumara_server::{InitOptions, ReplicaConfig, initialize_cluster};
+use vumara_server::{InitOptions, ReplicaConfig, initialize_cluster, initialize_network};
 
 use super::cores::CoreAssignment;
 use super::faulty_devices::start_faulty_devices;
@@ -19,12 +20,15 @@ use super::process::{Program, ReplicaProcess};
 use super::twins::Twins;
 use crate::proxy::{LinkSet, Proxy};
 use crate::replica::ReplicaPlan;
+use crate::report::outage::{Outage, ScheduleClock, find_outages};
 use crate::scenario::{
     Behaviour, FaultKind, Occurrence, Scenario, expand_faults, find_affected_replicas,
 };
 
 /// Enough for the operators and for every dispatcher of the load generator.
 const DISPATCHER_COUNT: u32 = 14;
+/// Where a run creates a network, within its work directory.
+pub const NETWORK_DIRECTORY: &str = "network";
 
 /// A start of a replica's process during the measurement.
 #[derive(Clone, Copy, Debug)]
@@ -35,6 +39,8 @@ pub struct Restart {
 
 /// Dropping it kills the processes.
 pub struct TestCluster {
+    /// Its index in the network, or 0.
+    pub area: u32,
     pub directory: ClusterDirectory,
     pub config: ClusterConfig,
     /// The replicas that run on this machine.
@@ -51,35 +57,67 @@ pub struct TestCluster {
     /// By fault index, for the twins and the faulty devices.
     pub switches: Vec<Arc<FaultSwitch>>,
     data_directories: Vec<PathBuf>,
+    /// For logs, twins and backups.
+    work_directory: PathBuf,
     ports: PortReservations,
 }
 
 impl TestCluster {
-    /// Writes the cluster's files below `work_directory`. It starts no process.
-    pub fn create(scenario: &Scenario, work_directory: &Path) -> Result<Self> {
-        let layout = Arc::new(scenario.build_layout()?);
-        let mut ports = PortReservations::default();
-        let options = InitOptions {
-            writes_device_keys: false,
-            dispatcher_count: DISPATCHER_COUNT,
-            ..InitOptions::new(
-                layout,
-                scenario.railway.train_count + scenario.count_faulty_devices(),
-                ports.reserve_replica_addresses()?,
-            )
+    /// Writes the files of each area's cluster below `work_directory`. It starts no process.
+    pub fn create_areas(scenario: &Scenario, work_directory: &Path) -> Result<Vec<Self>> {
+        let (layout, mut reservations) = (scenario.build_layout()?, Vec::new());
+        let mut create_options = |layout| {
+            let mut ports = PortReservations::default();
+            let addresses = ports.reserve_replica_addresses()?;
+            reservations.push(ports);
+            let train_count = scenario.railway.train_count + scenario.count_faulty_devices();
+            Ok(InitOptions {
+                writes_device_keys: false,
+                dispatcher_count: DISPATCHER_COUNT,
+                ..InitOptions::new(layout, train_count, addresses)
+            })
         };
-        let directory = ClusterDirectory(work_directory.join("cluster"));
-        let config = initialize_cluster(&directory.0, &options)?;
-        Ok(Self {
-            ports,
-            ..Self::open(scenario, directory, config)
-        })
+        if !scenario.is_network() {
+            let directory = ClusterDirectory(work_directory.join("cluster"));
+            let config = initialize_cluster(&directory.0, &create_options(Arc::new(layout))?)?;
+            let ports = reservations.remove(0);
+            return Ok(vec![Self {
+                ports,
+                ..Self::open(scenario, directory, config)
+            }]);
+        }
+        let weights = vec![1; scenario.railway.area_count as usize];
+        let partition =
+            layout.partition(&Assignment::from_weights(&layout, &weights).context("railway")?)?;
+        let path = work_directory.join(NETWORK_DIRECTORY);
+        let network = initialize_network(&path, &partition, |_, layout| create_options(layout))?;
+        let areas =
+            (network.list_directories().into_iter().zip(network.clusters)).zip(reservations);
+        Ok(Vec::from_iter((0..).zip(areas).map(
+            |(area, ((directory, config), ports))| Self {
+                ports,
+                work_directory: directory.0.clone(),
+                ..Self::open_area(scenario, area, directory, config)
+            },
+        )))
     }
 
     /// Uses the existing files in `directory`. It starts no process.
     pub fn open(scenario: &Scenario, directory: ClusterDirectory, config: ClusterConfig) -> Self {
-        let occurrences = expand_faults(scenario, &config.replicas);
+        Self::open_area(scenario, 0, directory, config)
+    }
+
+    fn open_area(
+        scenario: &Scenario,
+        area: u32,
+        directory: ClusterDirectory,
+        config: ClusterConfig,
+    ) -> Self {
+        let mut occurrences = expand_faults(scenario, &config.replicas);
+        occurrences.retain(|occurrence| scenario.faults[occurrence.fault_index].area == area);
         Self {
+            area,
+            work_directory: directory.0.with_file_name(""),
             byzantine: find_affected_replicas(scenario, &occurrences, |fault| {
                 fault.kind.is_byzantine()
             }),
@@ -129,7 +167,7 @@ impl TestCluster {
                     dial_addresses: self.route_links((replica, true), partitioned_links)?,
                     ..config.clone()
                 };
-                let directory = self.directory.0.with_file_name(format!("twin-{replica}"));
+                let directory = self.work_directory.join(format!("twin-{replica}"));
                 self.twins
                     .add_twin(twin_config, &directory, &binaries.product, &mut self.ports)?;
             }
@@ -180,9 +218,7 @@ impl TestCluster {
         self.data_directories.push(config.data_directory);
         let mut process = ReplicaProcess::new(
             self.choose_program(scenario, replica, binaries),
-            self.directory
-                .0
-                .with_file_name(format!("replica-{replica}.log")),
+            self.work_directory.join(format!("replica-{replica}.log")),
             cores,
         );
         if self.local.contains(replica) {
@@ -224,7 +260,15 @@ impl TestCluster {
             if let Some(Behaviour::Devices(variant)) = fault.parse_behaviour()? {
                 let ids = first_id..first_id + fault.get_device_count();
                 first_id = ids.end;
-                start_faulty_devices(&self.config, &keys, ids, (variant, scenario.seed), switch)?;
+                if fault.area == self.area {
+                    start_faulty_devices(
+                        &self.config,
+                        &keys,
+                        ids,
+                        (variant, scenario.seed),
+                        switch,
+                    )?;
+                }
             }
         }
         Ok(())
@@ -259,6 +303,12 @@ impl TestCluster {
         }
     }
 
+    /// Returns the intervals in which the schedule leaves it without a quorum.
+    pub fn find_outages(&self, scenario: &Scenario, clock: &ScheduleClock) -> Vec<Outage> {
+        let device_count = self.config.roster.sensor_count + scenario.railway.train_count;
+        find_outages(scenario, &self.occurrences, device_count, clock)
+    }
+
     pub fn get_process(&mut self, replica: ReplicaId) -> &mut ReplicaProcess {
         &mut self.processes[replica.index()]
     }
@@ -275,7 +325,7 @@ impl TestCluster {
 
     /// Returns where the copy for `rollback_disk` is kept.
     pub fn get_backup_directory(&self, replica: ReplicaId) -> PathBuf {
-        self.directory.0.with_file_name(format!("backup-{replica}"))
+        self.work_directory.join(format!("backup-{replica}"))
     }
 }
 

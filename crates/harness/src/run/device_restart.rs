@@ -23,13 +23,14 @@ pub fn restart_devices(
     history_directory: &Path,
     interrupt: &Interrupt,
 ) -> Result<()> {
+    let restart_directory = history_directory.with_extension("restart");
     let mut generator = spawn_generator(LoadConfig {
         trains_per_connection: DEVICES_PER_CONNECTION,
         sensors_per_connection: DEVICES_PER_CONNECTION,
         partial_reach: None,
         stop_interval_ms: None,
         stop_alls: Vec::new(),
-        history_directory: Some(history_directory.with_extension("restart")),
+        history_directory: Some(restart_directory.clone()),
         ..config
     })?;
     let deadline = Instant::now() + TIMEOUT;
@@ -39,7 +40,8 @@ pub fn restart_devices(
     }
     for path in generator.finish(Duration::ZERO)?.history_files {
         let name = path.file_name().unwrap_or_default().display();
-        fs::rename(&path, history_directory.join(format!("restart-{name}")))?;
+        let destination = history_directory.join(path.strip_prefix(&restart_directory)?);
+        fs::rename(&path, destination.with_file_name(format!("restart-{name}")))?;
     }
     Ok(())
 }

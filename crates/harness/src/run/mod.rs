@@ -1,5 +1,6 @@
 //! `vumara-harness run`: one scenario on real processes.
 
+mod area;
 mod cluster;
 mod cores;
 mod device_restart;
@@ -22,13 +23,15 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use vumara_config::FormatVersion;
 use vumara_launcher::Interrupt;
-use vumara_load::Share;
+use vumara_load::{LoadConfig, Share};
 
 use crate::check::check_directory;
 use crate::load::{ShareResult, build_header, build_load_config, spawn_generator};
+use crate::report::outage::ScheduleClock;
 use crate::report::{OutputFile, Report};
 use crate::scenario::Scenario;
-use cluster::{Binaries, TestCluster};
+use area::AreaRun;
+use cluster::{Binaries, NETWORK_DIRECTORY, TestCluster};
 use cores::CoreAssignment;
 use measurement::Measurement;
 use work_directory::create_work_directory;
@@ -43,7 +46,8 @@ pub struct RunArguments {
     /// Write the report as JSON
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
-    /// Write everything that the devices sent and received, as JSON Lines
+    /// Write everything that the devices sent and received, as JSON Lines. Each area of a network gets
+    /// its own file, as in `history.area-0.jsonl`
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
     /// Replace the scenario's seed
@@ -66,7 +70,15 @@ pub fn run_scenario(arguments: RunArguments) -> Result<ExitCode> {
     let binaries = Binaries::find(arguments.vumara, None)?;
     let interrupt = Interrupt::install()?;
     let report_file = arguments.report.map(OutputFile::create).transpose()?;
-    let history_file = arguments.history.map(OutputFile::create).transpose()?;
+    let history_files: Vec<_> = (0..scenario.railway.area_count)
+        .map(|area| {
+            arguments
+                .history
+                .as_deref()
+                .map(|path| get_export_file(&scenario, path, area))
+        })
+        .map(|path| path.map(OutputFile::create).transpose())
+        .collect::<Result<_>>()?;
     let mut directory = create_work_directory(arguments.work_directory)?;
     if arguments.keep {
         directory.disable_cleanup(true);
@@ -81,13 +93,35 @@ pub fn run_scenario(arguments: RunArguments) -> Result<ExitCode> {
         &interrupt,
     )
     .with_context(|| arguments.scenario.display().to_string())?;
-    report.add_check(check_directory(
-        &history_directory,
-        &report,
-        history_file,
-        &interrupt,
-    )?);
+    for (area, file) in (0..).zip(history_files) {
+        let directory = get_area_history(&scenario, &history_directory, area);
+        let (mut check, duration) = check_directory(&directory, &report, file, &interrupt)?;
+        for violation in check
+            .violations
+            .iter_mut()
+            .filter(|_| scenario.is_network())
+        {
+            violation.message = format!("area={area}: {}", violation.message);
+        }
+        report.add_check((check, duration));
+    }
     report.publish(report_file)
+}
+
+fn get_export_file(scenario: &Scenario, path: &Path, area: u32) -> PathBuf {
+    match (scenario.is_network(), path.extension()) {
+        (false, _) => path.to_owned(),
+        (true, None) => path.with_extension(format!("area-{area}")),
+        (true, Some(it)) => path.with_extension(format!("area-{area}.{}", it.display())),
+    }
+}
+
+/// The load generator records each area of a network under its name.
+fn get_area_history(scenario: &Scenario, history_directory: &Path, area: u32) -> PathBuf {
+    match scenario.is_network() {
+        true => history_directory.join(format!("area-{area}")),
+        false => history_directory.to_owned(),
+    }
 }
 
 /// Returns after every process that it started has ended.
@@ -98,49 +132,67 @@ fn measure_scenario(
     history_directory: &Path,
     interrupt: &Interrupt,
 ) -> Result<Report> {
-    let mut cluster = TestCluster::create(scenario, work_directory)?;
-    build_header(
-        scenario,
-        &cluster.config,
-        cluster.config.load_layout()?,
-        true,
-    )
-    .save(history_directory)?;
+    let mut clusters = TestCluster::create_areas(scenario, work_directory)?;
     let cores = CoreAssignment::new(scenario.replicas.cores_per_replica)?;
-    cluster.start(scenario, binaries, &cores)?;
-    let config = build_load_config(
-        scenario,
-        &cluster.directory,
-        &cluster.occurrences,
-        history_directory,
-    );
+    let get_history =
+        |cluster: &TestCluster| get_area_history(scenario, history_directory, cluster.area);
+    for cluster in &mut clusters {
+        let layout = cluster.config.load_layout()?;
+        build_header(scenario, &cluster.config, layout, true).save(&get_history(cluster))?;
+        cluster.start(scenario, binaries, &cores)?;
+    }
+    let occurrences = Vec::from_iter(clusters.iter().flat_map(|it| &it.occurrences).cloned());
+    let has_outage =
+        |it: &&TestCluster| !it.find_outages(scenario, &ScheduleClock::new(0)).is_empty();
+    let config = LoadConfig {
+        network_file: (scenario.is_network()).then(|| work_directory.join(NETWORK_DIRECTORY)),
+        failing_areas: clusters
+            .iter()
+            .filter(has_outage)
+            .map(|it| it.area)
+            .collect(),
+        ..build_load_config(
+            scenario,
+            &clusters[0].directory,
+            &occurrences,
+            history_directory,
+        )
+    };
     let generator = spawn_generator(config.clone())?;
-    let operator =
-        operator::Operator::start(scenario, &cluster.directory, binaries, history_directory)?;
-    let (load, observations) =
-        Measurement::new(scenario, &mut cluster, operator, interrupt).run(generator)?;
+    let mut areas = Vec::new();
+    for cluster in &mut clusters {
+        let operator = operator::Operator::start(
+            scenario,
+            &cluster.directory,
+            binaries,
+            &get_history(cluster),
+        )?;
+        areas.push(AreaRun::new(scenario, cluster, operator));
+    }
+    let (load, observations) = Measurement {
+        scenario,
+        areas,
+        interrupt,
+    }
+    .run(generator)?;
     let has_unanswered = [&load.requests, &load.reports]
         .into_iter()
         .any(|log| log.slots.values().any(|slot| slot.answered < slot.offered));
-    if has_unanswered && !cluster.restarts.is_empty() && observations.is_serving_at_end {
+    let has_restarts = clusters.iter().any(|it| !it.restarts.is_empty());
+    if has_unanswered && has_restarts && observations.iter().all(|it| it.is_serving_at_end) {
         device_restart::restart_devices(config, history_directory, interrupt)?;
     }
-    cluster
-        .processes
-        .iter_mut()
-        .for_each(|process| process.kill());
-    cluster
-        .processes
-        .iter_mut()
-        .for_each(|process| _ = process.reap());
-    ShareResult {
+    let mut processes = Vec::from_iter(clusters.iter_mut().flat_map(|it| &mut it.processes));
+    processes.iter_mut().for_each(|process| process.kill());
+    processes.iter_mut().for_each(|process| _ = process.reap());
+    let share_result = ShareResult {
         format_version: FormatVersion,
         share: Share { index: 0, count: 1 },
-        outages: observations.outages.clone(),
+        outages: results::merge_outages(&observations),
         load: &load,
-    }
-    .save(history_directory)?;
-    let mut report = results::build_report(scenario, &cluster, &load, &observations);
+    };
+    (clusters.iter()).try_for_each(|cluster| share_result.save(&get_history(cluster)))?;
+    let mut report = results::build_report(scenario, &clusters, &load, &observations);
     if let Some(count) = scenario
         .replicas
         .cores_per_replica

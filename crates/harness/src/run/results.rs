@@ -1,31 +1,65 @@
 //! Adds what the harness knows of the replicas and faults to the load generator's results.
 
-use vumara_load::{LoadResult, SLOT_US, convert_to_us};
-use vumara_protocol::ReplicaId;
+use vumara_load::{LoadResult, ReplicaObservation, SLOT_US, convert_to_us};
+use vumara_protocol::{REPLICA_COUNT, ReplicaId};
 
+use super::area::Observations;
 use super::cluster::TestCluster;
-use super::measurement::Observations;
+use crate::report::outage::Outage;
 use crate::report::{
     FaultReport, OccurrenceReport, ReplicaReport, Report, RestartReport, convert_to_ms,
     convert_to_s,
 };
 use crate::scenario::{Fault, Occurrence, Scenario, find_excess_byzantine};
 
+/// Lists the outages of all areas by their start.
+pub fn merge_outages(observations: &[Observations]) -> Vec<Outage> {
+    let mut outages = Vec::from_iter(observations.iter().flat_map(|it| &it.outages).copied());
+    outages.sort_by_key(|outage| outage.start_us);
+    outages
+}
+
+/// `clusters` and `observations` are by area.
 pub fn build_report(
+    scenario: &Scenario,
+    clusters: &[TestCluster],
+    load: &LoadResult,
+    observations: &[Observations],
+) -> Report {
+    let mut report = Report::new(load, &merge_outages(observations));
+    report.faults = Vec::from_iter(scenario.faults.iter().map(|fault| FaultReport {
+        kind: fault.kind,
+        effect_count: 0,
+        occurrences: Vec::new(),
+    }));
+    for (cluster, observations) in clusters.iter().zip(observations) {
+        add_area(&mut report, scenario, cluster, load, observations);
+    }
+    report
+}
+
+fn add_area(
+    report: &mut Report,
     scenario: &Scenario,
     cluster: &TestCluster,
     load: &LoadResult,
     observations: &Observations,
-) -> Report {
-    let mut report = Report::new(load, &observations.outages);
-    for (second, sample) in report.timeline.iter_mut().zip(&observations.samples) {
-        (second.replicas, second.certified_count) = sample.clone();
+) {
+    for (second, (replicas, certified_count)) in
+        report.timeline.iter_mut().zip(&observations.samples)
+    {
+        second.replicas.extend(replicas);
+        second.certified_count = *certified_count;
     }
-    report.replicas = ReplicaId::all()
-        .map(|replica| describe_replica(replica, cluster, load, observations))
-        .collect();
+    (report.replicas).extend(
+        ReplicaId::all().map(|replica| describe_replica(replica, cluster, load, observations)),
+    );
+    let prefix = match scenario.is_network() {
+        true => format!("area={} ", cluster.area),
+        false => String::new(),
+    };
     for (replica, description) in &observations.unscheduled_exits {
-        let message = format!("replica={replica} exited unscheduled with {description}");
+        let message = format!("{prefix}replica={replica} exited unscheduled with {description}");
         match cluster.byzantine.contains(*replica) {
             true => report.warnings.push(message),
             false => report.invalidate(message),
@@ -33,32 +67,30 @@ pub fn build_report(
     }
     if let Some(replicas) = find_excess_byzantine(scenario, &cluster.occurrences) {
         report.warnings.push(format!(
-            "replicas={:?} lied without a restart in between, so the run may exceed the fault limit",
+            "{prefix}replicas={:?} lied without a restart in between, so the run may exceed the fault limit",
             Vec::from_iter(replicas.iter().map(ReplicaId::index))
         ));
     }
-    for (index, fault) in scenario.faults.iter().enumerate() {
-        let mut fault_report = FaultReport {
-            kind: fault.kind,
-            effect_count: 0,
-            occurrences: Vec::new(),
-        };
-        for (occurrence, effect_count) in
-            (cluster.occurrences.iter().zip(&observations.effect_counts))
-                .filter(|(occurrence, _)| occurrence.fault_index == index)
-        {
-            let effect_count = effect_count + count_isolated_inputs(fault, occurrence, load);
-            if effect_count == 0 {
-                report.invalidate(occurrence.describe_missing_effect(fault));
-            }
-            fault_report.effect_count += effect_count;
-            fault_report
-                .occurrences
-                .push(OccurrenceReport::new(occurrence, effect_count));
+    let mut effects = Vec::from_iter(cluster.occurrences.iter().zip(&observations.effect_counts));
+    effects.sort_by_key(|(occurrence, _)| occurrence.fault_index);
+    for (occurrence, effect_count) in effects {
+        let fault = &scenario.faults[occurrence.fault_index];
+        let effect_count = effect_count + count_isolated_inputs(fault, occurrence, load);
+        if effect_count == 0 {
+            report.invalidate(occurrence.describe_missing_effect(fault));
         }
-        report.faults.push(fault_report);
+        let fault_report = &mut report.faults[occurrence.fault_index];
+        fault_report.effect_count += effect_count;
+        (fault_report.occurrences).push(OccurrenceReport::new(occurrence, effect_count));
     }
-    report
+}
+
+fn get_observation<'a>(
+    load: &'a LoadResult,
+    cluster: &TestCluster,
+    replica: ReplicaId,
+) -> &'a ReplicaObservation {
+    &load.replicas[cluster.area as usize * REPLICA_COUNT + replica.index()]
 }
 
 /// A partition of all replicas from the devices drops no traffic between replicas.
@@ -104,7 +136,7 @@ fn describe_replica(
         cpu_s: (usage.cpu_s * 100.0).round() / 100.0,
         peak_rss_bytes: process.peak_rss_bytes,
         sent_bytes: usage.peer_sent_bytes + usage.device_sent_bytes,
-        outvoted_count: load.replicas[index]
+        outvoted_count: get_observation(load, cluster, replica)
             .outvoted_count
             .max(outvoted_batch_count),
         catch_up_ms: restarts
@@ -137,7 +169,7 @@ fn describe_restarts(
                 .copied()
                 .find(|&stop_us| stop_us > restart.start_us)
                 .unwrap_or(load.end_us);
-            let catch_ups = load.replicas[replica.index()].catch_ups.iter();
+            let catch_ups = get_observation(load, cluster, replica).catch_ups.iter();
             let current_us = catch_ups
                 .map(|catch_up| catch_up.current_us)
                 .filter(|current_us| (restart.start_us..stop_us).contains(current_us))

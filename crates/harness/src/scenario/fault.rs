@@ -116,6 +116,9 @@ pub struct EndCondition {
 #[serde(deny_unknown_fields)]
 pub struct Fault {
     pub kind: FaultKind,
+    /// The index of the area of `replicas`.
+    #[serde(default, skip_serializing_if = "is_first_area")]
+    pub area: u32,
     #[serde(default)]
     pub replicas: Vec<ReplicaId>,
     #[serde(default)]
@@ -156,6 +159,11 @@ pub struct Fault {
     pub skip_syncs: bool,
     /// Selects one form of a Byzantine kind.
     pub variant: Option<String>,
+}
+
+/// The harness of an earlier release refuses the field.
+fn is_first_area(area: &u32) -> bool {
+    *area == 0
 }
 
 impl Fault {

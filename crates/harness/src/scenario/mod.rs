@@ -14,7 +14,9 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use vumara_config::{Visibility, read_toml};
 use vumara_consensus::Settings;
-use vumara_layout::{GeneratorConfig, Layout, generate_layout};
+use vumara_layout::{
+    GeneratorConfig, Layout, MAX_AREA_COUNT, generate_layout, generate_through_layout,
+};
 use vumara_layout_import::{ImportOptions, import_layout};
 use vumara_load::{LoadStep, Phase, StopAll};
 use vumara_protocol::{MATCH_QUORUM, ReplicaId, ReplicaMask};
@@ -77,6 +79,7 @@ pub struct Railway {
     pub train_count: u32,
     pub sensor_count: Option<u32>,
     pub layout: Option<PathBuf>,
+    pub area_count: u32,
     pub hub_zipf_exponent: f64,
     pub phase: Phase,
     pub motion_speedup: f64,
@@ -89,6 +92,7 @@ impl Default for Railway {
             train_count: 4_000,
             sensor_count: None,
             layout: None,
+            area_count: 1,
             hub_zipf_exponent: 1.0,
             phase: Phase::Uniform,
             motion_speedup: 5.0,
@@ -201,6 +205,22 @@ impl Scenario {
         Ok(scenario)
     }
 
+    /// Like [`Self::load`], for a command that runs only one cluster.
+    pub fn load_for_cluster(path: &Path) -> Result<Self> {
+        let scenario = Self::load(path)?;
+        ensure!(
+            !scenario.is_network(),
+            "{}: railway.area_count={} must be 1, since only `run` starts a network",
+            path.display(),
+            scenario.railway.area_count
+        );
+        Ok(scenario)
+    }
+
+    pub fn is_network(&self) -> bool {
+        self.railway.area_count > 1
+    }
+
     fn choose_train_count(&self) -> Result<u32> {
         let railway = &self.railway;
         Ok(
@@ -225,7 +245,11 @@ impl Scenario {
                 .context("railway.layout")?
                 .layout);
         }
-        generate_layout(&GeneratorConfig {
+        let generate = match self.is_network() {
+            true => generate_through_layout,
+            false => generate_layout,
+        };
+        generate(&GeneratorConfig {
             train_count: railway.train_count,
             sensor_count: railway.get_sensor_count(),
             seed: self.seed,
@@ -253,6 +277,7 @@ impl Scenario {
         self.validate_railway()?;
         self.validate_connections()?;
         self.validate_network()?;
+        self.validate_areas()?;
 
         let replicas = &self.replicas;
         for (name, count) in [
@@ -306,6 +331,49 @@ impl Scenario {
             fault
                 .validate(self.duration_s)
                 .with_context(|| format!("faults[{index}] (kind={})", fault.kind))?;
+        }
+        Ok(())
+    }
+
+    fn validate_areas(&self) -> Result<()> {
+        let (area_count, load) = (self.railway.area_count, &self.load);
+        check_range("railway.area_count", area_count, 1..=MAX_AREA_COUNT as u32)?;
+        for (index, fault) in self.faults.iter().enumerate() {
+            check_range(
+                &format!("faults[{index}].area"),
+                fault.area,
+                0..=area_count - 1,
+            )?;
+        }
+        let is_change = |fault: &Fault| fault.kind.is_change();
+        for (name, is_set) in [
+            (
+                "connections.partial_reach_count",
+                self.connections.partial_reach_count > 0,
+            ),
+            (
+                "replicas.cores_per_replica",
+                self.replicas.cores_per_replica.is_some(),
+            ),
+            (
+                "load.dispatcher_interval_ms",
+                load.dispatcher_interval_ms.is_some(),
+            ),
+            (
+                "load.stuck_sensor_interval_ms",
+                load.stuck_sensor_interval_ms.is_some(),
+            ),
+            ("load.rescue_interval_ms", load.rescue_interval_ms.is_some()),
+            ("load.stop_all", !load.stop_all.is_empty()),
+            (
+                "a fault that makes a change",
+                self.faults.iter().any(is_change),
+            ),
+        ] {
+            ensure!(
+                !is_set || area_count == 1,
+                "{name} conflicts with railway.area_count={area_count}"
+            );
         }
         Ok(())
     }

@@ -115,6 +115,18 @@ fn errors_name_the_file_the_field_and_the_value() {
             "unknown variant `fire`",
         ),
         (crash.to_owned(), "faults[0] (kind=crash): replicas=[]"),
+        (
+            format!("{crash}replicas = [0]\narea = 1"),
+            "faults[0].area=1",
+        ),
+        (
+            "[railway]\narea_count = 0".to_owned(),
+            "railway.area_count=0",
+        ),
+        (
+            "[railway]\narea_count = 2\n[load]\nrescue_interval_ms = 5".to_owned(),
+            "rescue_interval_ms conflicts",
+        ),
         (format!("{crash}replicas = [7]"), "replica_index=7"),
         (format!("{crash}replicas = [0]\nat_s = 30"), "at_s=30"),
         (

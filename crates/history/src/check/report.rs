@@ -80,7 +80,8 @@ pub struct Statistics {
 }
 
 impl Statistics {
-    pub(super) fn merge(self, other: Self) -> Self {
+    /// Combines the statistics of two parts of a history, or of two areas.
+    pub fn merge(self, other: Self) -> Self {
         Self {
             input_count: self.input_count + other.input_count,
             unanswered_input_count: self.unanswered_input_count + other.unanswered_input_count,

@@ -2,49 +2,57 @@
 
 use vumara_authority::{CommandReply, Encoding};
 use vumara_client::{
-    Client, ConnectionId, DeviceHandle, DispatcherHandle, Event, Micros, SensorHandle, Ticket,
+    ConnectionId, DeviceHandle, DispatcherHandle, Endpoint, Event, Micros, SensorHandle, Ticket,
     TrainHandle, read_monotonic_us,
 };
+use vumara_layout::AreaId;
 use vumara_protocol::prefetch::prefetch_item;
-use vumara_protocol::{Answer, DeviceId, InputKind, Outcome};
+use vumara_protocol::{Answer, DeviceId, InputKind, Outcome, REPLICA_COUNT};
 
-use super::Fleet;
+use super::{Clients, Fleet};
 use crate::CatchUp;
 use crate::network::Application;
 
 impl Application for Fleet {
-    fn client(&self) -> &Client {
-        &self.client
+    fn client(&self) -> &dyn Endpoint {
+        self.client.get_endpoint()
     }
 
-    fn client_mut(&mut self) -> &mut Client {
-        &mut self.client
+    fn client_mut(&mut self) -> &mut dyn Endpoint {
+        self.client.get_endpoint_mut()
+    }
+
+    fn get_area(&self, connection: ConnectionId) -> AreaId {
+        self.client.split_connection(connection).0
     }
 
     /// The trains' groups were added first.
     fn carries_trains(&self, connection: ConnectionId) -> bool {
         let trains_per_group = self.setup.config.trains_per_connection as usize;
-        connection.group.0 as usize * trains_per_group < self.trains.len()
+        self.client.split_connection(connection).1.group.0 as usize * trains_per_group
+            < self.trains.len()
     }
 
     /// The clock is read after the answers were verified and before the inputs are written.
     fn process_events(&mut self) {
         // Acknowledgements come in random order of memory. This loop overlaps their cache misses.
-        for event in self.client.iter_events() {
-            if let Event::Acknowledged { sensor, .. } = event {
-                prefetch_item(&self.sensors, sensor.0 as usize);
+        if let Clients::Cluster(client) = &self.client {
+            for event in client.iter_events() {
+                if let Event::Acknowledged { sensor, .. } = event {
+                    prefetch_item(&self.sensors, sensor.0 as usize);
+                }
             }
         }
         let mut clock = None;
-        while let Some(event) = self.client.poll_event() {
-            self.handle_event(*clock.get_or_insert_with(read_monotonic_us), event);
+        while let Some((area, event)) = self.client.poll_event() {
+            self.handle_event(*clock.get_or_insert_with(read_monotonic_us), area, event);
         }
     }
 }
 
 impl Fleet {
     #[inline]
-    fn handle_event(&mut self, now: Micros, event: Event) {
+    fn handle_event(&mut self, now: Micros, area: AreaId, event: Event) {
         match event {
             Event::Sent {
                 device,
@@ -64,7 +72,7 @@ impl Fleet {
                         _ => {}
                     }
                 }
-                if let Some((recorder, _)) = &mut self.history {
+                if let Some((recorder, _)) = self.histories.get_mut(area.index()) {
                     recorder.record_input(&input, scheduled_us.unwrap_or(now), now);
                 }
             }
@@ -76,12 +84,12 @@ impl Fleet {
                 ..
             } => {
                 self.certified_count += 1;
-                if let Some((recorder, _)) = &mut self.history {
+                if let Some((recorder, _)) = self.histories.get_mut(area.index()) {
                     recorder.record_acknowledgement(&input, &acknowledgement, now);
                 }
                 if ticket == Ticket::OPEN {
                     let handle = DeviceHandle::Sensor(sensor);
-                    self.handle_open(now, handle, input.device, acknowledgement.outcome);
+                    self.handle_open(now, area, handle, input.device, acknowledgement.outcome);
                 } else {
                     self.handle_acknowledgement(now, sensor, ticket);
                 }
@@ -93,12 +101,13 @@ impl Fleet {
                 is_superseded,
             } => {
                 self.certified_count += 1;
-                if let Some((recorder, _)) = &mut self.history {
+                if let Some((recorder, _)) = self.histories.get_mut(area.index()) {
                     recorder.record_certificate(&certificate, now);
                 }
                 if ticket == Ticket::OPEN {
                     self.handle_open(
                         now,
+                        area,
                         device,
                         certificate.answer.device,
                         certificate.answer.outcome,
@@ -122,7 +131,7 @@ impl Fleet {
                     connected_us,
                     current_us: now,
                 };
-                self.result.replicas[replica.index()]
+                self.result.replicas[area.index() * REPLICA_COUNT + replica.index()]
                     .catch_ups
                     .push(catch_up);
             }
@@ -134,23 +143,21 @@ impl Fleet {
     fn handle_open(
         &mut self,
         now: Micros,
+        area: AreaId,
         handle: DeviceHandle,
         device: DeviceId,
         outcome: Outcome,
     ) {
-        match outcome {
-            Outcome::SessionOpened if !matches!(handle, DeviceHandle::Dispatcher(_)) => {
-                self.opened_count += 1;
+        match (outcome, handle) {
+            (Outcome::SessionOpened, DeviceHandle::Sensor(_)) => self.opened_count += 1,
+            (Outcome::SessionOpened, DeviceHandle::Train(train)) => {
+                let area_count = &mut self.trains[train.0 as usize].opened_area_count;
+                *area_count += 1;
+                self.opened_count += usize::from(*area_count == self.setup.clusters.len());
             }
             // The generator holds the master secrets, so a start reissues revoked keys.
-            Outcome::KeysRevoked => {
-                if let Some(generation) = self.client.get_key_generation(handle).checked_add(1) {
-                    let keys =
-                        self.setup.keys.create_issuer(&self.setup.cluster)(device, generation);
-                    self.client
-                        .replace_keys(now, handle, keys)
-                        .expect("the device is the same");
-                }
+            (Outcome::KeysRevoked, _) => {
+                (self.client).reissue_keys(now, &self.setup, area, handle, device)
             }
             _ => {}
         }

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use vumara_authority::DispatcherId;
-use vumara_client::{Client, GroupId, Micros, SensorHandle, TrainHandle};
+use vumara_client::{GroupId, Micros, SensorHandle, TrainHandle};
 use vumara_history::Recorder;
 use vumara_protocol::{DeviceId, ReplicaMask};
 use vumara_railway::Railway;
 
+use super::clients::Clients;
 use super::stops::{Duty, ScheduledDispatcher, StopSources, StopTimer};
 use super::{
     Fleet, IncidentDispatchers, SimulatedDispatcher, SimulatedSensor, SimulatedTrain, Stage,
@@ -38,7 +39,7 @@ struct Assignment {
 /// partial reach. Neighbouring devices share a set. Returns the devices in order of phase.
 fn assign_devices(
     setup: &Setup,
-    client: &mut Client,
+    add_group: impl FnMut(ReplicaMask) -> GroupId,
     random: &mut ChaCha8Rng,
     (device_count, devices_per_set): (usize, u32),
     partial_set_count: usize,
@@ -57,7 +58,7 @@ fn assign_devices(
                 ReplicaMask::ALL
             }
         })
-        .map(|replicas| client.add_group(replicas))
+        .map(add_group)
         .collect();
     let mut assignments: Vec<_> = (0..device_count)
         .map(|offset| Assignment {
@@ -87,11 +88,11 @@ fn create_schedule(assignments: &[Assignment], period_us: Micros) -> Schedule {
 /// Every region has unexpected occupancies. The dispatchers are spread over the regions of share 0.
 fn create_stop_sources(
     setup: &Setup,
-    client: &mut Client,
+    clients: &mut Clients,
     random: ChaCha8Rng,
     region_index: usize,
 ) -> Result<StopSources, LoadError> {
-    let (config, roster) = (&setup.config, setup.cluster.roster);
+    let (config, roster) = (&setup.config, setup.clusters[0].roster);
     let interval_us = config.stop_interval_ms.map(|ms| 2 * ms * 1000);
     let mut duties = Vec::new();
     if region_index == 0 && !config.stop_alls.is_empty() {
@@ -101,7 +102,7 @@ fn create_stop_sources(
         };
         duties.push((STOP_ALL_DISPATCHER, duty));
     }
-    if let Some(interval_us) = interval_us {
+    if let Some(interval_us) = interval_us.filter(|_| setup.network.is_none()) {
         let end_id = (roster.dispatcher_count).saturating_sub(SCRIPTED_DISPATCHER_COUNT);
         let ids = (STOP_ALL_DISPATCHER + 1..end_id).take(MAX_STOP_DISPATCHER_COUNT);
         let (count, thread_count) = (ids.len(), setup.region_count / config.share.count);
@@ -113,10 +114,11 @@ fn create_stop_sources(
     }
     let (mut dispatchers, mut group) = (Vec::new(), None);
     for (id, duty) in duties {
+        let client = clients.get_dispatching_client();
         let group = *group.get_or_insert_with(|| client.add_group(ReplicaMask::ALL));
         let device = DeviceId(roster.device_count() - roster.dispatcher_count + id);
         dispatchers.push(ScheduledDispatcher {
-            handle: client.add_dispatcher(group, setup.keys.derive_keys(device, 0))?,
+            handle: client.add_dispatcher(group, setup.keys[0].derive_keys(device, 0))?,
             script: StopDispatcher::new(DispatcherId(id)),
             duty,
         });
@@ -133,19 +135,12 @@ impl Fleet {
         setup: Arc<Setup>,
         (region_index, region): IndexedRegion,
     ) -> Result<Self, LoadError> {
-        let (config, cluster) = (&setup.config, &setup.cluster);
+        let (config, cluster) = (&setup.config, &setup.clusters[0]);
         let roster = cluster.roster;
-        let mut client = Client::new(
-            cluster.to_cluster(),
-            &cluster.parameters,
-            &cluster.layout_digest.0,
-            rand::random(),
-        );
-        client.set_answer_interval(u8::try_from(setup.send_interval_us / 1000).unwrap_or(u8::MAX));
-        client.set_notifications_enabled(config.uses_notifications);
+        let mut client = Clients::new(&setup);
         let mut random = ChaCha8Rng::seed_from_u64(config.seed);
         random.set_stream(region_index as u64);
-        let derive_keys = |device| setup.keys.derive_keys(DeviceId(device), 0);
+        let derive_keys = |device| setup.keys[0].derive_keys(DeviceId(device), 0);
 
         let partial_set_count = config
             .partial_reach
@@ -159,33 +154,35 @@ impl Fleet {
 
         let sizes = (region.trains.len(), config.trains_per_connection);
         let partial_count = take_region_part(partial_set_count.div_ceil(2));
-        let assignments = assign_devices(&setup, &mut client, &mut random, sizes, partial_count);
+        let add_group = |replicas| client.add_train_group(replicas);
+        let assignments = assign_devices(&setup, add_group, &mut random, sizes, partial_count);
         let train_schedule = create_schedule(&assignments, REQUEST_PERIOD_US);
         let mut trains = Vec::with_capacity(assignments.len());
         let mut train_handles = vec![TrainHandle(0); assignments.len()];
         for Assignment { offset, group, .. } in assignments {
             let index = region.trains.start + offset;
-            train_handles[offset as usize] =
-                client.add_train(group, derive_keys(roster.sensor_count + index))?;
+            train_handles[offset as usize] = client.add_train(&setup, group, index)?;
             let pending = PendingWaits::default();
             trains.push(SimulatedTrain {
                 index,
                 pending,
                 last_held_block: None,
+                opened_area_count: 0,
                 is_ready: false,
             });
         }
 
         let sizes = (region.blocks.len(), config.sensors_per_connection);
         let partial_count = take_region_part(partial_set_count / 2);
-        let assignments = assign_devices(&setup, &mut client, &mut random, sizes, partial_count);
+        let add_group = |replicas| client.add_sensor_group(replicas);
+        let assignments = assign_devices(&setup, add_group, &mut random, sizes, partial_count);
         let sensor_schedule =
             create_schedule(&assignments, cluster.parameters.report_interval_ms * 1000);
         let mut sensors = Vec::with_capacity(assignments.len());
         let mut block_sensors = vec![SensorHandle(0); assignments.len()];
         for Assignment { offset, group, .. } in assignments {
-            let keys = derive_keys(region.blocks[offset as usize].0);
-            block_sensors[offset as usize] = client.add_sensor(group, keys)?;
+            let block = region.blocks[offset as usize];
+            block_sensors[offset as usize] = client.add_sensor(&setup, group, block)?;
             sensors.push(SimulatedSensor {
                 pending: PendingWaits::default(),
                 is_occupied: false,
@@ -197,6 +194,7 @@ impl Fleet {
 
         let mut dispatcher = None;
         if let Some(interval_ms) = config.dispatcher_interval_ms.filter(|_| region_index == 0) {
+            let client = client.get_dispatching_client();
             let group = client.add_group(ReplicaMask::ALL);
             let (id, train_count) = (
                 DispatcherId(roster.dispatcher_count - 1),
@@ -217,6 +215,7 @@ impl Fleet {
                 .or(config.rescue_interval_ms)
                 .is_some()
         {
+            let client = client.get_dispatching_client();
             let group = client.add_group(ReplicaMask::ALL);
             let mut add_dispatcher =
                 |offset| client.add_dispatcher(group, derive_keys(roster.device_count() - offset));
@@ -229,16 +228,26 @@ impl Fleet {
         let stop_sources = create_stop_sources(&setup, &mut client, random, region_index)?;
         let dispatcher_count = SCRIPTED_DISPATCHER_COUNT as usize + stop_sources.dispatchers.len();
 
-        let mut history = None;
-        if let Some(directory) = &config.history_directory {
+        let directories = config
+            .history_directory
+            .iter()
+            .flat_map(|path| match &setup.network {
+                Some(it) => {
+                    Vec::from_iter(it.network.areas().iter().map(|area| path.join(&area.name)))
+                }
+                None => vec![path.clone()],
+            });
+        let mut histories = Vec::new();
+        for directory in directories {
             // The random part keeps a resumed run from colliding with an earlier one.
             let name = format!("load-{region_index}-{:08x}", rand::random::<u32>());
-            let mut recorder = Recorder::create(directory, &name)?;
+            let mut recorder = Recorder::create(&directory, &name)?;
             recorder.set_clock_uncertainty(config.clock_uncertainty_us);
             recorder.set_clock_offset(config.history_clock_offset_us);
-            history = Some((recorder, directory.join(name + ".stream")));
+            histories.push((recorder, directory.join(name + ".stream")));
         }
 
+        let initial_statuses = client.list_replica_statuses();
         Ok(Self {
             railway: Railway::new(setup.plan.clone(), &region, config.motion_speedup)?,
             handovers: HandoverTracker::new(&region),
@@ -274,12 +283,13 @@ impl Fleet {
             certified_count: 0,
             requests: WaitRecorder::new(),
             commands: WaitRecorder::new(),
-            history,
-            initial_statuses: Default::default(),
+            histories,
             result: LoadResult {
                 start_us: Micros::MAX,
+                replicas: vec![Default::default(); initial_statuses.len()],
                 ..LoadResult::default()
             },
+            initial_statuses,
             setup,
         })
     }

@@ -1,7 +1,9 @@
 //! The trains and sensors of one region, and the client that carries their inputs.
 
 mod answers;
+mod areas;
 mod build;
+mod clients;
 mod drain;
 mod permission;
 mod sending;
@@ -15,8 +17,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use vumara_authority::BlockId;
 use vumara_client::{
-    Client, DispatcherHandle, Micros, ReplicaStatus, SensorHandle, Ticket, TrainHandle,
-    read_monotonic_us,
+    DispatcherHandle, Micros, ReplicaStatus, SensorHandle, Ticket, TrainHandle, read_monotonic_us,
 };
 use vumara_history::Recorder;
 use vumara_protocol::REPLICA_COUNT;
@@ -30,6 +31,7 @@ use crate::schedule::Schedule;
 use crate::setup::Setup;
 use crate::wait_recorder::{PendingWaits, WaitRecorder};
 use crate::{LoadError, LoadResult, Progress};
+use clients::Clients;
 use stops::StopSources;
 
 /// The steps of start-up, in order.
@@ -61,6 +63,7 @@ struct SimulatedTrain {
     pending: PendingWaits,
     /// The block at the front of its authority. `None` if it is not registered.
     last_held_block: Option<BlockId>,
+    opened_area_count: usize,
     is_ready: bool,
 }
 
@@ -80,7 +83,7 @@ struct SimulatedDispatcher {
 /// Devices are stored in order of phase, by client handle, so that sending walks memory in order.
 pub(crate) struct Fleet {
     setup: Arc<Setup>,
-    client: Client,
+    client: Clients,
     region: Region,
     railway: Railway,
     sensors: Vec<SimulatedSensor>,
@@ -123,9 +126,10 @@ pub(crate) struct Fleet {
     handovers: HandoverTracker,
     stops: StopTracker,
     stop_alls: StopAllTracker,
-    history: Option<(Recorder, PathBuf)>,
+    /// By area, if the history is recorded.
+    histories: Vec<(Recorder, PathBuf)>,
     /// The client's counters at the start of the measurement.
-    initial_statuses: [ReplicaStatus; REPLICA_COUNT],
+    initial_statuses: Vec<ReplicaStatus>,
     result: LoadResult,
 }
 
@@ -139,7 +143,11 @@ impl Fleet {
         self.block_sensors[index]
     }
 
-    fn get_recorders(&mut self) -> [&mut WaitRecorder; 8] {
+    fn get_recorders(&mut self) -> impl Iterator<Item = &mut WaitRecorder> {
+        let unaffected_requests = match &mut self.client {
+            Clients::Network(areas) => Some(&mut areas.unaffected_requests),
+            Clients::Cluster(_) => None,
+        };
         [
             &mut self.reports,
             &mut self.changed_reports,
@@ -150,6 +158,8 @@ impl Fleet {
             &mut self.stops.waits,
             &mut self.stop_alls.waits,
         ]
+        .into_iter()
+        .chain(unaffected_requests)
     }
 
     pub(crate) fn begin_measurement(&mut self, start_us: Micros) {
@@ -158,7 +168,7 @@ impl Fleet {
             recorder.measured_us.start = start_us;
         }
         self.schedule_stops(start_us);
-        self.initial_statuses = self.client.get_replica_statuses().clone();
+        self.initial_statuses = self.client.list_replica_statuses();
         let steps = self.setup.config.load_steps.iter();
         self.load_steps = steps
             .map(|step| (start_us + convert_to_us(step.at_s), step.factor))
@@ -182,7 +192,10 @@ impl Fleet {
         let statistics = self.railway.collect_statistics();
         let mut recent_waits = self.reports.take_live_waits();
         recent_waits.merge(&self.requests.take_live_waits());
-        let statuses = self.client.get_replica_statuses();
+        let mut connected_counts = [0; REPLICA_COUNT];
+        for (index, status) in self.client.list_replica_statuses().iter().enumerate() {
+            connected_counts[index % REPLICA_COUNT] += status.connected_count;
+        }
         let script = self.incidents.as_ref().map(|incidents| &incidents.script);
         Progress {
             passed_sensor_count: script.map_or(0, |script| script.passed_sensor_count),
@@ -197,7 +210,7 @@ impl Fleet {
             handover_count: self.handovers.completed.answered_count,
             collision_count: statistics.collision_count,
             blocks_entered: statistics.blocks_entered,
-            connected_counts: statuses.each_ref().map(|status| status.connected_count),
+            connected_counts,
             is_ready: false,
         }
     }
@@ -237,16 +250,17 @@ impl Fleet {
             result.violations.extend(script.violations);
         }
         result.railway = self.railway.collect_statistics();
-        let statuses = self
-            .client
-            .get_replica_statuses()
-            .iter()
-            .zip(&self.initial_statuses);
+        let statuses =
+            (self.client.list_replica_statuses().into_iter()).zip(&self.initial_statuses);
         for (observation, (status, initial)) in result.replicas.iter_mut().zip(statuses) {
             observation.outvoted_count = status.outvoted_count - initial.outvoted_count;
             observation.connection_failure_count = status.failure_count - initial.failure_count;
         }
-        if let Some((recorder, path)) = self.history {
+        if let Clients::Network(mut areas) = self.client {
+            areas.record_unanswered(now);
+            result.unaffected_requests = areas.unaffected_requests.into_log();
+        }
+        for (recorder, path) in self.histories {
             recorder.finish(now)?;
             result.history_files.push(path);
         }

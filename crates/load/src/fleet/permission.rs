@@ -49,7 +49,7 @@ impl Fleet {
             (segments.iter().map_while(|&it| self.find_block(it))).collect();
         let permitted_blocks =
             (held_blocks.get(end_index.saturating_sub(permitted.len())..end_index)).unwrap_or(&[]);
-        let impediment = self.find_impediment(reply, end_index);
+        let impediment = self.find_impediment(&reply, end_index);
         (self.handovers).handle_permission(now, train, &held_blocks, permitted_blocks, impediment);
         self.stops.handle_permission(now, train, permitted_blocks);
         (self.stop_alls).handle_permission(now, handle.0, !permitted.is_empty());

@@ -243,15 +243,13 @@ impl Fleet {
         let blocks: SmallVec<[BlockId; 64]> =
             path.iter().map_while(|&it| self.find_block(it)).collect();
         (self.handovers).handle_request(scheduled_us, train.index, &blocks, marks);
-        let reply = self.client.get_train_reply(handle);
-        if self.client.get_permission_deadline(handle) <= now + self.train_schedule.period_us()
-            || reply.is_some_and(|it| it.unconfirmed_mask != 0)
-        {
+        if (self.client).may_lapse(handle, now + self.train_schedule.period_us()) {
             self.apply_permission(now, handle);
         }
         let pending = &mut self.trains[handle.0 as usize].pending;
         self.requests.begin_wait(pending, scheduled_us);
-        self.client.send_request(now, handle, &request)?;
+        self.client
+            .send_request(now, scheduled_us, handle, &request)?;
         self.record_lag(now, scheduled_us);
         Ok(())
     }
@@ -277,7 +275,7 @@ impl Fleet {
         command: &Command,
     ) -> Result<(), LoadError> {
         (self.commands).begin_wait(&mut self.pending_commands[handle.0 as usize], now);
-        self.client.send_command(now, handle, command)?;
+        (self.client.get_dispatching_client()).send_command(now, handle, command)?;
         Ok(())
     }
 
@@ -296,7 +294,11 @@ impl Fleet {
                     &mut self.pending_commands[dispatcher.handle.0 as usize],
                     dispatcher.next_due_us,
                 );
-                self.client.send_command(now, dispatcher.handle, command)?;
+                (self.client.get_dispatching_client()).send_command(
+                    now,
+                    dispatcher.handle,
+                    command,
+                )?;
             }
             dispatcher.next_due_us += dispatcher.interval_us;
         }

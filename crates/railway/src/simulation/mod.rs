@@ -10,7 +10,7 @@ use std::time::Duration;
 use vumara_layout::{BlockId, SegmentId};
 
 use crate::occupancy::Occupancy;
-use crate::route::Circuit;
+use crate::route::{Circuit, Step};
 use crate::statistics::count_deadlocked;
 use crate::train::Train;
 use crate::{Plan, RailwayError, Region, Statistics};
@@ -96,10 +96,11 @@ impl Railway {
         }
     }
 
-    /// Restarts [`Statistics::distance_m`] and [`Statistics::junction_entry_count`] at 0.
+    /// Restarts [`Statistics::distance_m`] and the counts of junctions and borders at 0.
     pub fn reset_odometers(&mut self) {
         for train in &mut self.trains {
-            (train.distance_m, train.junction_entry_count) = (0.0, 0);
+            train.distance_m = 0.0;
+            (train.junction_entry_count, train.border_crossing_count) = (0, 0);
         }
     }
 
@@ -191,7 +192,7 @@ impl Railway {
     /// that is needed. Call this before reporting sensors.
     ///
     /// `get_held_path` returns a train's authority, rear first. The train is placed in its last
-    /// block. A train without authority is placed in a berth that no other train holds, if there is
+    /// berth, so the areas of a network may be in any order. A train without authority is placed in a berth that no other train holds, if there is
     /// one, and must register. If no train has authority, nothing changes.
     pub fn restore_positions<P: AsRef<[SegmentId]>>(
         &mut self,
@@ -209,11 +210,12 @@ impl Railway {
         }
         let mut placements = Vec::with_capacity(paths.len());
         for (train, path) in self.train_indexes.clone().zip(&paths) {
+            let find_berth = |&segment: &SegmentId| {
+                let is_match = |step: &Step| step.is_berth && step.segment == segment;
+                get_circuit(&plan, train).list_positions(is_match).next()
+            };
             let position = path.as_ref().last().map(|&segment| {
-                let mut positions = get_circuit(&plan, train)
-                    .list_positions(|step| step.is_berth && step.segment == segment);
-                positions
-                    .next()
+                (path.as_ref().iter().rev().find_map(find_berth))
                     .ok_or(RailwayError::ForeignAuthority { train, segment })
             });
             placements.push((train, position.transpose()?, path.as_ref().len()));
@@ -273,6 +275,7 @@ impl Railway {
                 .sum(),
             distance_m: self.trains.iter().map(|it| it.distance_m as u64).sum(),
             junction_entry_count: self.trains.iter().map(|it| it.junction_entry_count).sum(),
+            border_crossing_count: self.trains.iter().map(|it| it.border_crossing_count).sum(),
             collision_count: self.occupancy.collision_count,
             moved_train_count: count_trains(&|train| train.entered_block_count > 0),
             handover_train_count: count_trains(&|train| train.has_handover),

@@ -96,7 +96,7 @@ pub fn copy_scenario(
     overrides: Overrides,
 ) -> Result<()> {
     // Errors then name the user's file.
-    Scenario::load(source)?;
+    Scenario::load_for_cluster(source)?;
     let mut table: Table = read_toml(source, Visibility::Public)?;
     table.extend(overrides.seed.map(|seed| ("seed".to_owned(), seed.into())));
     let default_count = (roster.train_count).min(roster.sensor_count.div_ceil(SENSORS_PER_TRAIN));

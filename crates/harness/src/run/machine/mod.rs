@@ -97,7 +97,7 @@ pub fn run_machine(arguments: MachineArguments) -> Result<ExitCode> {
         &config.roster,
         overrides,
     )?;
-    let scenario = Scenario::load(&scenario_file)?;
+    let scenario = Scenario::load_for_cluster(&scenario_file)?;
     check_scenario(&scenario)?;
     let cluster = TestCluster::open(&scenario, directory, config);
     match replica {

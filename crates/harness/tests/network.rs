@@ -1,0 +1,45 @@
+//! A network of areas on real processes. No test asserts a speed.
+
+mod support;
+
+use support::{Workspace, assert_service, format_fault};
+
+#[test]
+fn power_loss_of_one_area_spares_the_trains_of_the_other() {
+    let scenario = [
+        "duration_s = 10\ndrain_s = 120\n\
+         [railway]\ntrain_count = 40\narea_count = 2\nmotion_speedup = 50\n\
+         [connections]\ntrains_per_connection = 10\n\
+         [replicas.consensus]\nmin_tick_interval_us = 20000\n",
+        &format_fault("wrong_replies", "0, 1", ""),
+        &format_fault(
+            "power_loss",
+            "0, 1, 2, 3, 4, 5, 6",
+            "area = 1; at_s = 4; duration_s = 2",
+        ),
+    ];
+    let workspace = Workspace::from_text(&scenario.concat());
+    let mut command = workspace.build_run_command();
+    command.args(["--history", "history.jsonl"]);
+    let report = workspace.collect_report(command);
+    assert_service(&report);
+    let get_count = |pointer: &str| report.pointer(pointer).unwrap().as_u64().unwrap();
+    assert!(get_count("/railway/border_crossing_count") > 0);
+    assert!(
+        (1..get_count("/requests/offered")).contains(&get_count("/unaffected_requests/offered"))
+    );
+    assert_eq!(get_count("/unaffected_requests/excluded"), 0);
+    assert_eq!(get_count("/faults/1/effect_count"), 7);
+    for (index, replica) in report["replicas"].as_array().unwrap().iter().enumerate() {
+        assert_eq!(replica["restarts"].as_array().unwrap().len(), index / 7);
+    }
+    assert!(get_count("/replicas/0/outvoted_count") > 0);
+    assert_eq!(get_count("/replicas/7/outvoted_count"), 0);
+    for area in 0..2 {
+        assert!(
+            workspace
+                .get_path(&format!("history.area-{area}.jsonl"))
+                .is_file()
+        );
+    }
+}

@@ -1,0 +1,324 @@
+//! Translates between a network client and a fleet, which sees the merged layout.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use vumara_authority::{
+    AuthorityEnd, BlockId, HeldBlock, Outcome, Request, SegmentId, SensorState, TrainReply,
+};
+use vumara_client::{
+    Client, DeviceHandle, Event, GroupId, Micros, NetworkClient, NetworkEvent, NetworkGroupId,
+    NetworkRequest, NetworkTrainHandle, SensorHandle, Ticket, TrainHandle, read_monotonic_us,
+};
+use vumara_layout::{AreaId, NetworkBlock, NetworkSegment};
+use vumara_protocol::{DeviceId, DeviceKeys, REPLICA_COUNT, ReplicaMask};
+
+use crate::LoadError;
+use crate::setup::{NetworkSetup, Setup};
+use crate::wait_recorder::WaitRecorder;
+
+/// A request of the fleet that some area of its path has not answered.
+struct PendingRequest {
+    ticket: Ticket,
+    scheduled_us: Micros,
+    /// Its path names no area that fails.
+    is_unaffected: bool,
+    /// Each with the ticket in that area's client.
+    awaited_areas: Vec<(AreaId, Ticket)>,
+}
+
+struct AreaTrain {
+    /// Before the first one, `None`.
+    request: Option<NetworkRequest>,
+    last_ticket: Ticket,
+    /// From the oldest.
+    pending: VecDeque<PendingRequest>,
+    /// By area.
+    key_generations: Vec<u16>,
+}
+
+pub(crate) struct AreaClients {
+    pub(super) client: NetworkClient,
+    setup: Arc<NetworkSetup>,
+    trains: Vec<AreaTrain>,
+    /// By the fleet's handle.
+    sensors: Vec<(AreaId, SensorHandle)>,
+    /// By area and the handle there.
+    fleet_sensors: Vec<Vec<SensorHandle>>,
+    /// A group of the fleet has connections to each area of its sensors.
+    sensor_groups: Vec<FxHashMap<AreaId, GroupId>>,
+    pub(super) unaffected_requests: WaitRecorder,
+}
+
+impl AreaClients {
+    pub(super) fn new(
+        setup: &Arc<NetworkSetup>,
+        clients: Vec<(Client, [SocketAddr; REPLICA_COUNT])>,
+    ) -> Self {
+        Self {
+            fleet_sensors: vec![Vec::new(); clients.len()],
+            client: NetworkClient::new(setup.network.clone(), clients),
+            setup: setup.clone(),
+            trains: Vec::new(),
+            sensors: Vec::new(),
+            sensor_groups: Vec::new(),
+            unaffected_requests: WaitRecorder::new(),
+        }
+    }
+
+    pub(super) fn add_sensor_group(&mut self) -> GroupId {
+        self.sensor_groups.push(FxHashMap::default());
+        GroupId(self.sensor_groups.len() as u32 - 1)
+    }
+
+    /// Also starts opening its sessions.
+    pub(super) fn add_train(
+        &mut self,
+        setup: &Setup,
+        group: GroupId,
+        index: u32,
+    ) -> Result<TrainHandle, LoadError> {
+        let areas = self.setup.network.area_ids();
+        self.trains.push(AreaTrain {
+            request: None,
+            last_ticket: Ticket::default(),
+            pending: VecDeque::new(),
+            key_generations: vec![0; areas.len()],
+        });
+        let keys = areas.map(|area| (area, setup.derive_train_keys(area, index)));
+        let handle = (self.client).add_train(
+            read_monotonic_us(),
+            NetworkGroupId(group.0),
+            keys.collect(),
+        )?;
+        Ok(TrainHandle(handle.0))
+    }
+
+    pub(super) fn add_sensor(
+        &mut self,
+        setup: &Setup,
+        group: GroupId,
+        block: BlockId,
+    ) -> Result<SensorHandle, LoadError> {
+        let NetworkBlock { area, block } = self.setup.merged.to_network_block(block);
+        let client = self.client.get_area_client_mut(area);
+        let group = (self.sensor_groups[group.0 as usize].entry(area))
+            .or_insert_with(|| client.add_group(ReplicaMask::ALL));
+        let keys = setup.keys[area.index()].derive_keys(DeviceId(block.0), 0);
+        let handle = SensorHandle(self.sensors.len() as u32);
+        self.sensors.push((area, client.add_sensor(*group, keys)?));
+        self.fleet_sensors[area.index()].push(handle);
+        Ok(handle)
+    }
+
+    fn get_sensor(&mut self, sensor: SensorHandle) -> (&mut Client, SensorHandle) {
+        let (area, handle) = self.sensors[sensor.0 as usize];
+        (self.client.get_area_client_mut(area), handle)
+    }
+
+    pub(super) fn open_session(&mut self, now: Micros, device: DeviceHandle) {
+        if let DeviceHandle::Sensor(sensor) = device {
+            let (client, handle) = self.get_sensor(sensor);
+            client.open_session(now, DeviceHandle::Sensor(handle));
+        }
+    }
+
+    /// `issue_keys` returns the keys that follow those of a generation.
+    pub(super) fn reissue_keys(
+        &mut self,
+        now: Micros,
+        area: AreaId,
+        device: DeviceHandle,
+        issue_keys: impl Fn(u16) -> Option<DeviceKeys>,
+    ) {
+        match device {
+            DeviceHandle::Sensor(sensor) => {
+                let (client, handle) = self.get_sensor(sensor);
+                let handle = DeviceHandle::Sensor(handle);
+                if let Some(keys) = issue_keys(client.get_key_generation(handle)) {
+                    (client.replace_keys(now, handle, keys)).expect("the device is the same");
+                }
+            }
+            DeviceHandle::Train(TrainHandle(index)) => {
+                let generation = &mut self.trains[index as usize].key_generations[area.index()];
+                if let Some(keys) = issue_keys(*generation) {
+                    *generation = keys.generation;
+                    (self
+                        .client
+                        .replace_keys(now, NetworkTrainHandle(index), area, keys))
+                    .expect("the device is the same");
+                }
+            }
+            DeviceHandle::Dispatcher(_) => {}
+        }
+    }
+
+    pub(super) fn report_state(
+        &mut self,
+        now: Micros,
+        sensor: SensorHandle,
+        state: SensorState,
+    ) -> Ticket {
+        let (client, handle) = self.get_sensor(sensor);
+        client.report_state(now, handle, state)
+    }
+
+    pub(super) fn send_request(
+        &mut self,
+        now: Micros,
+        scheduled_us: Micros,
+        handle: TrainHandle,
+        request: &Request,
+    ) -> Result<(), LoadError> {
+        let path = Vec::from_iter(
+            request
+                .get_path()
+                .iter()
+                .map(|&it| self.setup.merged.to_network_segment(it)),
+        );
+        let request = match request.get_marks() {
+            Some(marks) => NetworkRequest::Move { path, marks },
+            None => NetworkRequest::Register { path },
+        };
+        let mut awaited_areas =
+            self.client
+                .send_request(now, NetworkTrainHandle(handle.0), &request)?;
+        let is_named = |area: &AreaId| request.get_path().iter().any(|it| it.area == *area);
+        awaited_areas.retain(|(area, _)| is_named(area));
+        let train = &mut self.trains[handle.0 as usize];
+        train.last_ticket.0 += 1;
+        train.pending.push_back(PendingRequest {
+            ticket: train.last_ticket,
+            scheduled_us,
+            is_unaffected: !self.setup.failing_areas.iter().any(is_named),
+            awaited_areas,
+        });
+        train.request = Some(request);
+        Ok(())
+    }
+
+    /// Returns the newest ticket of the fleet that the answer of `area` to `ticket` completes, or
+    /// [`Ticket::OPEN`].
+    fn settle_requests(&mut self, train: TrainHandle, area: AreaId, ticket: Ticket) -> Ticket {
+        let pending = &mut self.trains[train.0 as usize].pending;
+        for request in pending.iter_mut() {
+            (request.awaited_areas).retain(|it| it.0 != area || it.1 > ticket);
+        }
+        let count =
+            (pending.iter().rposition(|it| it.awaited_areas.is_empty())).map_or(0, |it| it + 1);
+        let (now, mut settled_ticket) = (read_monotonic_us(), Ticket::OPEN);
+        for request in pending.drain(..count) {
+            settled_ticket = request.ticket;
+            if request.is_unaffected {
+                (self.unaffected_requests).record_wait(request.scheduled_us, now, true);
+            }
+        }
+        settled_ticket
+    }
+
+    /// Counts the unanswered requests with the time that they have waited until `now`.
+    pub(super) fn record_unanswered(&mut self, now: Micros) {
+        let pending = self.trains.iter().flat_map(|train| &train.pending);
+        for request in pending.filter(|it| it.is_unaffected) {
+            (self.unaffected_requests).record_wait(request.scheduled_us, now, false);
+        }
+    }
+
+    /// Returns the next event with the fleet's handles and tickets. An input that the client has sent
+    /// by itself, and an answer that completes no request, have [`Ticket::OPEN`].
+    pub(super) fn poll_event(&mut self) -> Option<(AreaId, Event)> {
+        let NetworkEvent {
+            area,
+            train,
+            mut event,
+        } = self.client.poll_event()?;
+        match (&mut event, train.map(|it| TrainHandle(it.0))) {
+            (Event::Sent { device, ticket, .. }, Some(train)) => {
+                let mut pending = self.trains[train.0 as usize].pending.iter();
+                let request = pending.find(|it| it.awaited_areas.contains(&(area, *ticket)));
+                (*device, *ticket) = (
+                    DeviceHandle::Train(train),
+                    request.map_or(Ticket::OPEN, |it| it.ticket),
+                );
+            }
+            (Event::Answered { device, ticket, .. }, Some(train)) => {
+                (*device, *ticket) = (
+                    DeviceHandle::Train(train),
+                    self.settle_requests(train, area, *ticket),
+                );
+            }
+            (
+                Event::Sent {
+                    device: DeviceHandle::Sensor(sensor),
+                    ..
+                }
+                | Event::Acknowledged { sensor, .. }
+                | Event::ObservationRequested { sensor },
+                _,
+            ) => *sensor = self.fleet_sensors[area.index()][sensor.0 as usize],
+            _ => {}
+        }
+        Some((area, event))
+    }
+
+    /// Returns the reply that one cluster with the merged layout would have given. A registration
+    /// shows no block until every area has accepted it.
+    pub(super) fn merge_replies(&self, handle: TrainHandle) -> TrainReply {
+        let (train, merged) = (NetworkTrainHandle(handle.0), &self.setup.merged);
+        let planner = self.client.get_planner(train);
+        let get_reply = |area| self.client.get_train_reply(train, area);
+        let mut segments = Vec::from_iter(planner.iter_held_segments());
+        let is_same_link = |first: NetworkSegment, second: NetworkSegment| {
+            first == second || first == self.setup.network.segment_reverse(second)
+        };
+        if let Some(request) = &self.trains[handle.0 as usize].request {
+            let path = request.get_path();
+            let is_held =
+                |it: &NetworkSegment| segments.iter().any(|&held| is_same_link(held, *it));
+            segments = Vec::from_iter(path.iter().copied().filter(is_held));
+            if matches!(request, NetworkRequest::Register { .. }) && segments.len() < path.len() {
+                segments.clear();
+            }
+        }
+        let find_block = |&it: &NetworkSegment| {
+            let mut blocks = get_reply(it.area)?.authority.iter();
+            let held = blocks.find(|held| is_same_link((it.area, held.segment).into(), it))?;
+            Some(HeldBlock {
+                segment: merged.to_merged_segment(it),
+                ..*held
+            })
+        };
+        let recalling_area = self.client.find_recalled_block(train).map(|it| it.area);
+        let end = (recalling_area.or(planner.find_awaited_area())).and_then(|area| {
+            let (block, obstacle) = get_reply(area)?.outcome.get_obstruction()?;
+            let block = merged.to_merged_block(NetworkBlock { area, block });
+            Some(AuthorityEnd::Obstructed { block, obstacle })
+        });
+        let stopping_reply = planner.find_stopping_area().and_then(get_reply);
+        TrainReply {
+            outcome: Outcome::Accepted(end.unwrap_or(AuthorityEnd::PathEnd)),
+            is_removed: stopping_reply.is_some_and(|it| it.is_removed),
+            stop_order: stopping_reply.and_then(|it| it.stop_order),
+            authority: segments.iter().filter_map(find_block).collect(),
+            unconfirmed_mask: 0,
+        }
+    }
+
+    pub(super) fn get_permitted_blocks(
+        &self,
+        now: Micros,
+        train: TrainHandle,
+        is_occupying: impl Fn(SegmentId) -> bool,
+    ) -> Vec<HeldBlock> {
+        let merged = &self.setup.merged;
+        let is_occupying = |segment| is_occupying(merged.to_merged_segment(segment));
+        let blocks =
+            (self.client).get_permitted_blocks(now, NetworkTrainHandle(train.0), is_occupying);
+        Vec::from_iter(blocks.iter().map(|it| HeldBlock {
+            segment: merged.to_merged_segment((it.area, it.held.segment).into()),
+            ..it.held
+        }))
+    }
+}

@@ -1,0 +1,238 @@
+//! Lets a fleet drive one cluster or a network, with the identifiers of the plan's layout.
+
+use std::borrow::Cow;
+
+use vumara_authority::{BlockId, HeldBlock, Request, SegmentId, SensorState, TrainReply};
+use vumara_client::{
+    Client, ConnectionId, DeviceHandle, Endpoint, Event, GroupId, Micros, ReplicaStatus,
+    SensorHandle, Ticket, TrainHandle,
+};
+use vumara_layout::AreaId;
+use vumara_protocol::{DeviceId, ReplicaMask};
+
+use super::areas::AreaClients;
+use crate::LoadError;
+use crate::setup::Setup;
+
+/// One cluster gets no border request, so that it may run an earlier release.
+pub(crate) enum Clients {
+    Cluster(Box<Client>),
+    Network(Box<AreaClients>),
+}
+
+impl Clients {
+    pub(super) fn new(setup: &Setup) -> Self {
+        let mut clients = Vec::from_iter(setup.clusters.iter().map(|cluster| {
+            let mut client = Client::new(
+                cluster.to_cluster(),
+                &cluster.parameters,
+                &cluster.layout_digest.0,
+                rand::random(),
+            );
+            client.set_answer_interval(
+                u8::try_from(setup.send_interval_us / 1000).unwrap_or(u8::MAX),
+            );
+            client.set_notifications_enabled(setup.config.uses_notifications);
+            (client, cluster.get_device_addresses())
+        }));
+        match &setup.network {
+            Some(network) => Self::Network(Box::new(AreaClients::new(network, clients))),
+            None => Self::Cluster(Box::new(clients.swap_remove(0).0)),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn get_endpoint(&self) -> &dyn Endpoint {
+        match self {
+            Self::Cluster(client) => &**client,
+            Self::Network(areas) => &areas.client,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn get_endpoint_mut(&mut self) -> &mut dyn Endpoint {
+        match self {
+            Self::Cluster(client) => &mut **client,
+            Self::Network(areas) => &mut areas.client,
+        }
+    }
+
+    /// Returns the area of `connection`, and its identifier in that area's client.
+    #[inline]
+    pub(crate) fn split_connection(&self, connection: ConnectionId) -> (AreaId, ConnectionId) {
+        match self {
+            Self::Cluster(_) => (AreaId(0), connection),
+            Self::Network(areas) => areas.client.split_connection(connection),
+        }
+    }
+
+    /// Returns the client that the dispatchers use. A network has none.
+    pub(super) fn get_dispatching_client(&mut self) -> &mut Client {
+        match self {
+            Self::Cluster(client) => client,
+            Self::Network(_) => {
+                unreachable!("`LoadConfig::validate` refuses dispatchers in a network")
+            }
+        }
+    }
+
+    pub(super) fn add_train_group(&mut self, replicas: ReplicaMask) -> GroupId {
+        match self {
+            Self::Cluster(client) => client.add_group(replicas),
+            Self::Network(areas) => GroupId(areas.client.add_group().0),
+        }
+    }
+
+    pub(super) fn add_sensor_group(&mut self, replicas: ReplicaMask) -> GroupId {
+        match self {
+            Self::Cluster(client) => client.add_group(replicas),
+            Self::Network(areas) => areas.add_sensor_group(),
+        }
+    }
+
+    pub(super) fn add_train(
+        &mut self,
+        setup: &Setup,
+        group: GroupId,
+        index: u32,
+    ) -> Result<TrainHandle, LoadError> {
+        match self {
+            Self::Cluster(client) => {
+                Ok(client.add_train(group, setup.derive_train_keys(AreaId(0), index))?)
+            }
+            Self::Network(areas) => areas.add_train(setup, group, index),
+        }
+    }
+
+    pub(super) fn add_sensor(
+        &mut self,
+        setup: &Setup,
+        group: GroupId,
+        block: BlockId,
+    ) -> Result<SensorHandle, LoadError> {
+        match self {
+            Self::Cluster(client) => {
+                Ok(client.add_sensor(group, setup.keys[0].derive_keys(DeviceId(block.0), 0))?)
+            }
+            Self::Network(areas) => areas.add_sensor(setup, group, block),
+        }
+    }
+
+    pub(super) fn open_session(&mut self, now: Micros, device: DeviceHandle) {
+        match self {
+            Self::Cluster(client) => client.open_session(now, device),
+            Self::Network(areas) => areas.open_session(now, device),
+        }
+    }
+
+    /// Gives `device` the keys of its next generation in `area`.
+    pub(super) fn reissue_keys(
+        &mut self,
+        now: Micros,
+        setup: &Setup,
+        area: AreaId,
+        handle: DeviceHandle,
+        device: DeviceId,
+    ) {
+        let issue_keys = |generation: u16| {
+            let issuer = setup.keys[area.index()].create_issuer(&setup.clusters[area.index()]);
+            Some(issuer(device, generation.checked_add(1)?))
+        };
+        match self {
+            Self::Cluster(client) => {
+                if let Some(keys) = issue_keys(client.get_key_generation(handle)) {
+                    (client.replace_keys(now, handle, keys)).expect("the device is the same");
+                }
+            }
+            Self::Network(areas) => areas.reissue_keys(now, area, handle, issue_keys),
+        }
+    }
+
+    #[inline]
+    pub(super) fn prefetch_sensor(&self, sensor: SensorHandle) {
+        if let Self::Cluster(client) = self {
+            client.prefetch_sensor(sensor);
+        }
+    }
+
+    #[inline]
+    pub(super) fn report_state(
+        &mut self,
+        now: Micros,
+        sensor: SensorHandle,
+        state: SensorState,
+    ) -> Ticket {
+        match self {
+            Self::Cluster(client) => client.report_state(now, sensor, state),
+            Self::Network(areas) => areas.report_state(now, sensor, state),
+        }
+    }
+
+    /// `request` is a `Register` or a `Move`.
+    pub(super) fn send_request(
+        &mut self,
+        now: Micros,
+        scheduled_us: Micros,
+        train: TrainHandle,
+        request: &Request,
+    ) -> Result<(), LoadError> {
+        match self {
+            Self::Cluster(client) => Ok(client.send_request(now, train, request).map(drop)?),
+            Self::Network(areas) => areas.send_request(now, scheduled_us, train, request),
+        }
+    }
+
+    pub(super) fn get_train_reply(&self, train: TrainHandle) -> Option<Cow<'_, TrainReply>> {
+        match self {
+            Self::Cluster(client) => client.get_train_reply(train).map(Cow::Borrowed),
+            Self::Network(areas) => Some(Cow::Owned(areas.merge_replies(train))),
+        }
+    }
+
+    pub(super) fn get_permitted_blocks(
+        &self,
+        now: Micros,
+        train: TrainHandle,
+        is_occupying: impl Fn(SegmentId) -> bool,
+    ) -> Cow<'_, [HeldBlock]> {
+        match self {
+            Self::Cluster(client) => client.get_permitted_blocks(now, train, is_occupying).into(),
+            Self::Network(areas) => areas.get_permitted_blocks(now, train, is_occupying).into(),
+        }
+    }
+
+    /// Returns whether the permission of `train` may shrink by `time_us` without an answer.
+    pub(super) fn may_lapse(&self, train: TrainHandle, time_us: Micros) -> bool {
+        match self {
+            Self::Cluster(client) => {
+                client.get_permission_deadline(train) <= time_us
+                    || (client.get_train_reply(train)).is_some_and(|it| it.unconfirmed_mask != 0)
+            }
+            Self::Network(_) => true,
+        }
+    }
+
+    /// Lists the 7 replicas of each area in turn.
+    pub(super) fn list_replica_statuses(&self) -> Vec<ReplicaStatus> {
+        match self {
+            Self::Cluster(client) => client.get_replica_statuses().to_vec(),
+            Self::Network(areas) => (areas.client.get_network().area_ids())
+                .flat_map(|area| {
+                    areas
+                        .client
+                        .get_area_client(area)
+                        .get_replica_statuses()
+                        .clone()
+                })
+                .collect(),
+        }
+    }
+
+    #[inline]
+    pub(super) fn poll_event(&mut self) -> Option<(AreaId, Event)> {
+        match self {
+            Self::Cluster(client) => Some((AreaId(0), client.poll_event()?)),
+            Self::Network(areas) => areas.poll_event(),
+        }
+    }
+}
