@@ -58,6 +58,8 @@ pub(crate) struct Permission {
     request_sent_us: Micros,
     /// The shortest lifetime that has applied since then.
     request_lifetime_us: Micros,
+    /// What the newest request of a network client's application allows the requests that follow from it.
+    network_validity: Validity,
 }
 
 /// Segments 2k and 2k + 1 are each other's reverse.
@@ -119,6 +121,23 @@ impl Permission {
         (self.request_sent_us, self.request_lifetime_us) = (now, lifetime_us);
     }
 
+    /// Like [`Self::record_request`], for a network client, which may send this area nothing yet.
+    pub(crate) fn record_network_request(&mut self, now: Micros, lifetime_us: Micros) {
+        self.network_validity = Validity {
+            sent_us: now,
+            lapses_at_us: now + lifetime_us,
+        };
+    }
+
+    /// Records that a request which follows from the newest network request is sent.
+    pub(crate) fn record_area_request(&mut self) {
+        let Validity {
+            sent_us,
+            lapses_at_us,
+        } = self.network_validity;
+        self.record_request(sent_us, lapses_at_us - sent_us);
+    }
+
     /// Returns when a permission that the newest request obtains would lapse.
     pub(crate) fn get_request_deadline(&self) -> Micros {
         self.request_sent_us + self.request_lifetime_us
@@ -129,6 +148,7 @@ impl Permission {
     pub(crate) fn limit_lifetime(&mut self, lifetime_us: Micros) {
         self.request_lifetime_us = self.request_lifetime_us.min(lifetime_us);
         self.validity.limit_lifetime(lifetime_us);
+        self.network_validity.limit_lifetime(lifetime_us);
         for block in &mut self.unconfirmed_blocks {
             block.validity.limit_lifetime(lifetime_us);
         }

@@ -34,8 +34,8 @@ pub(crate) struct SignedDevice {
     pub(crate) session: Session<AnswerTally>,
     /// Stays empty for a dispatcher.
     pub(crate) permission: Permission,
-    /// When the application of a network client made the request from which `last_ticket` follows.
-    pub(crate) network_request_us: Option<Micros>,
+    /// A network client sends its requests.
+    pub(crate) is_in_network: bool,
     last_ticket: Ticket,
     /// The payload of `last_ticket`, while it waits for the session to open or for a height.
     deferred_payload: Option<Vec<u8>>,
@@ -56,7 +56,7 @@ impl SignedDevice {
         Self {
             session: Session::new(handle, group, keys),
             permission: Permission::default(),
-            network_request_us: None,
+            is_in_network: false,
             last_ticket: Ticket::default(),
             deferred_payload: None,
             command_date: None,
@@ -113,10 +113,10 @@ impl SignedDevice {
         self.repeatable_payload = match request {
             Request::Register { path } => {
                 let path = path.clone();
-                Some(match self.network_request_us {
+                Some(match self.is_in_network {
                     // The path may have a gap.
-                    Some(_) => Request::Enter { path, marks: 0 }.encode(),
-                    None => Request::Move { path, marks: 0 }.encode(),
+                    true => Request::Enter { path, marks: 0 }.encode(),
+                    false => Request::Move { path, marks: 0 }.encode(),
                 })
             }
             _ => (!request.get_path().is_empty()).then(|| payload.clone()),
@@ -241,11 +241,11 @@ impl SignedDevice {
                 reference_height,
                 ticket: self.last_ticket,
             };
-            let requested_us = self.network_request_us.unwrap_or(now);
-            (self.permission).record_request(
-                requested_us,
-                1_000 * outbox.parameters.permission_lifetime_ms,
-            );
+            let lifetime_us = 1_000 * outbox.parameters.permission_lifetime_ms;
+            match self.is_in_network {
+                true => self.permission.record_area_request(),
+                false => self.permission.record_request(now, lifetime_us),
+            }
             self.session.send_intent(now, intent, outbox);
         }
     }

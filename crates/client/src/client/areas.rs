@@ -12,17 +12,22 @@ impl Client {
         self.indexes.get_index(device).is_some()
     }
 
-    /// Like [`Self::send_request`], but the permission's lifetime counts from `requested_us`.
+    /// Starts the lifetime of the requests that follow from one that the application makes at `now`.
+    pub(crate) fn record_network_request(&mut self, now: Micros, train: TrainHandle) {
+        let lifetime_us = 1_000 * self.outbox.parameters.permission_lifetime_ms;
+        (self.trains[train.0 as usize].permission).record_network_request(now, lifetime_us);
+    }
+
+    /// Like [`Self::send_request`], within the lifetime of [`Self::record_network_request`].
     pub(crate) fn send_area_request(
         &mut self,
         now: Micros,
-        requested_us: Micros,
         train: TrainHandle,
         request: &Request,
     ) -> Ticket {
         self.height_probed_us = now;
         let train = &mut self.trains[train.0 as usize];
-        train.network_request_us = Some(requested_us);
+        train.is_in_network = true;
         train.send_request(now, request, request.encode(), &mut self.outbox)
     }
 

@@ -275,7 +275,7 @@ impl NetworkClient {
             }
         }
         let train = &mut self.trains[handle.0 as usize];
-        train.requested_us = Some(now);
+        train.record_request(now, &mut self.areas);
         let requests = match request {
             NetworkRequest::Register { path } => train.planner.plan_registration(now, path),
             NetworkRequest::Move { path, marks } => train.planner.plan_move(now, path, *marks),

@@ -24,8 +24,8 @@ pub(super) struct NetworkTrain {
     pub(super) sessions: Vec<AreaSession>,
     /// By [`AreaId`]: whether the train counts among the users of its group's connections.
     is_connected: Vec<bool>,
-    /// When the application made its newest request.
-    pub(super) requested_us: Option<Micros>,
+    /// The application has made a request.
+    has_requested: bool,
 }
 
 impl NetworkTrain {
@@ -35,7 +35,7 @@ impl NetworkTrain {
             group,
             sessions: (cluster_ids.iter().map(|_| AreaSession::WithoutKeys)).collect(),
             is_connected: vec![false; cluster_ids.len()],
-            requested_us: None,
+            has_requested: false,
         }
     }
 
@@ -43,6 +43,16 @@ impl NetworkTrain {
         match self.sessions[area.index()] {
             AreaSession::Added(handle, _) => Some(handle),
             _ => None,
+        }
+    }
+
+    /// Must precede the requests that follow from one that the application makes at `now`.
+    pub(super) fn record_request(&mut self, now: Micros, areas: &mut [AreaClient]) {
+        self.has_requested = true;
+        for (area, AreaClient { client, .. }) in (0..).map(AreaId).zip(areas) {
+            if let Some(handle) = self.find_handle(area) {
+                client.record_network_request(now, handle);
+            }
         }
     }
 
@@ -55,10 +65,7 @@ impl NetworkTrain {
     ) -> Vec<(AreaId, Ticket)> {
         let tickets = Vec::from_iter(requests.iter().filter_map(|&(area, ref request)| {
             let (client, handle) = (&mut areas[area.index()].client, self.find_handle(area)?);
-            Some((
-                area,
-                client.send_area_request(now, self.requested_us?, handle, request),
-            ))
+            Some((area, client.send_area_request(now, handle, request)))
         }));
         self.update_connections(areas);
         tickets
@@ -72,9 +79,7 @@ impl NetworkTrain {
                 AreaSession::Added(handle, _) => {
                     match client.get_session_status(DeviceHandle::Train(handle)) {
                         SessionStatus::Closed | SessionStatus::Opening => true,
-                        SessionStatus::Open => {
-                            self.requested_us.is_none() || self.planner.needs_area(area)
-                        }
+                        SessionStatus::Open => !self.has_requested || self.planner.needs_area(area),
                         SessionStatus::KeysRevoked | SessionStatus::LayoutMismatch => false,
                     }
                 }
