@@ -36,3 +36,23 @@ The remaining waits are cycles through two areas, which last until a claim expir
 - A release that is lost in an outage can be superseded by a request that names the block again. The train then held a block beyond a gap, and deadlocked with the train in the gap.
 - A restart during an attempt left the same state. Giving back every block beyond a gap would be unsafe after a recovery that loses an area in the middle of a path, so the planner records what it has reached.
 - Waiting for the lowest area's claim before every attempt cost two more rounds than a handover within an area. The lowest *claimed* part suffices, which costs one.
+
+## What a second reading found
+
+Each has a script in `crates/crossing/tests`.
+
+| Case | Before | Now |
+|---|---|---|
+| A path without a held segment | The give-back after the refusal was an empty `Enter`, which released the blocks under the train | A `Move`, which the area refuses |
+| Deregistration under a stop | The kept block was stranded | An empty path releases it |
+| A restart while a slower area has a stop | The faster area permitted first | No permission for up to 1 s |
+| A stop in a superseded reply | Lost if the front was in another area | It applies |
+| The near half of an attempt, after a restart or a repetition | It stayed held, and two such trains deadlock | Given back |
+| An occupied block after a gap | Given back | Kept |
+
+A test on processes then found that a follow-up request took the lifetime in force when it was sent, so a change prolonged the permission of an application that had stopped.
+
+## Traffic across borders
+
+The partitioner cuts between hubs, where no route runs. Routes are joined in the simulation's plan and not in the generator: the partitioner avoids declared routes, and joining them everywhere
+would merge the hubs into one group, which one thread must simulate. 300 trains in 3 areas, at 20 times their speed, crossed 18 times in 20 s.

@@ -142,18 +142,23 @@ impl Train {
 
 /// Runs `trains` to the ends of their routes. No block may be permitted to two of them.
 pub fn run_to_ends(network: &RunningNetwork, trains: &mut [Train]) {
-    wait_until("every train has arrived", || {
-        let arrived_count: usize = trains
-            .iter_mut()
-            .map(|it| usize::from(it.advance(network)))
-            .sum();
-        let mut holders = BTreeMap::new();
-        for train in &*trains {
-            for segment in train.list_permitted_segments() {
-                let block = network.config.network.segment_block(segment);
-                assert_eq!(holders.insert(block, train.index), None, "{block:?}");
+    let list_positions =
+        |trains: &[Train]| Vec::from_iter(trains.iter().map(|it| it.position.clone()));
+    while trains
+        .iter()
+        .any(|it| it.position.start + 1 < it.route.len())
+    {
+        let positions = list_positions(trains);
+        wait_until("a train moves", || {
+            trains.iter_mut().for_each(|it| _ = it.advance(network));
+            let mut holders = BTreeMap::new();
+            for train in &*trains {
+                for segment in train.list_permitted_segments() {
+                    let block = network.config.network.segment_block(segment);
+                    assert_eq!(holders.insert(block, train.index), None, "{block:?}");
+                }
             }
-        }
-        arrived_count == trains.len()
-    });
+            list_positions(trains) != positions
+        });
+    }
 }
