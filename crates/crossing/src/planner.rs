@@ -240,17 +240,22 @@ impl Planner {
         requests
     }
 
-    /// Returns whether the train is known to hold no segment of a path that is not empty.
+    /// Returns whether the path is not empty, and no area has shown a segment of it as held.
     fn is_path_unheld(&self) -> bool {
         let is_unheld = |it: &NetworkSegment| {
-            let state = self.get_area(it.area);
-            state.has_answered && state.find_usable_block(it.segment).is_none()
+            self.get_area(it.area)
+                .find_usable_block(it.segment)
+                .is_none()
         };
         !self.path.is_empty() && self.path.iter().all(is_unheld)
     }
 
-    /// Obtains a certified refusal of such a path. An `Enter` would release the train's blocks.
+    /// Obtains a certified refusal of such a path, once its areas have answered. An `Enter` would
+    /// release the train's blocks.
     fn plan_refused_move(&mut self, now_us: u64, is_renewal: bool) -> Option<(AreaId, Request)> {
+        if (self.path.iter()).any(|it| !self.get_area(it.area).has_answered) {
+            return None;
+        }
         let area = self.path[0].area;
         let (path, marks) = self.select_segments(area, self.path.len(), 0);
         let (request, state) = (Request::Move { path, marks }, &mut self.areas[area.index()]);

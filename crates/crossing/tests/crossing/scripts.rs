@@ -265,3 +265,13 @@ fn occupied_block_after_a_gap_is_kept_after_a_restart() {
     run_move(&mut world, 0, 0..=3, 0..=3, u64::MAX);
     assert_eq!(world.count_held_blocks(0), [1, 1]);
 }
+
+#[test]
+fn path_in_an_area_that_has_not_answered_releases_nothing() {
+    let mut world = start_line(&[0, 0, 1, 1]);
+    assert_eq!(run_move(&mut world, 0, 0..=1, 0..=2, u64::MAX), 2);
+    world.areas[1].dead_until_ms = u64::MAX;
+    world.restart_train(0);
+    assert_eq!(run_move(&mut world, 0, 0..=1, 2..=4, u64::MAX), 0);
+    assert_eq!(world.count_held_blocks(0), [2, 0]);
+}
