@@ -56,3 +56,6 @@ A test on processes then found that a follow-up request took the lifetime in for
 
 The partitioner cuts between hubs, where no route runs. Routes are joined in the simulation's plan and not in the generator: the partitioner avoids declared routes, and joining them everywhere
 would merge the hubs into one group, which one thread must simulate. 300 trains in 3 areas, at 20 times their speed, crossed 18 times in 20 s.
+
+`scenarios/containment.toml` ran once with all 84 replicas on one shared 32-core machine, in an optimized development build: 50 crossings in 60 s, no violation, collision or deadlock, and a longest wait of 168 ms
+in `unaffected_requests`.
