@@ -22,6 +22,7 @@ OPEN_BUGS = {
 # The cases whose set-up can lose a race.
 RACY_CASES = {
     "consecutive_pauses_misdate_grant",
+    "longer_lifetime_prolongs_crossing",
     "old_disk_votes_twice",
     "replaced_keys_forge_answer_for_offline_device",
     "slow_uplink_never_delivers_area_stop",

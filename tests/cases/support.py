@@ -81,7 +81,9 @@ def build_ring_layout(block_count: int = 8) -> dict:
 class Cluster:
     """7 replicas on a random loopback address. Leaving the `with` block kills its processes."""
 
-    def __init__(self, arguments, layout=None, parameters="", init_options=(), binary=None):
+    def __init__(
+        self, arguments, layout=None, parameters="", init_options=(), binary=None, area_count=1
+    ):
         self.binary = binary or arguments.binary
         generator = random.SystemRandom()
         self.host = "127." + ".".join(str(generator.randrange(1, 255)) for _ in range(3))
@@ -89,7 +91,9 @@ class Cluster:
         self.directory = parent / "cluster"
         self.processes: dict[str, subprocess.Popen] = {}
         (parent / "parameters.toml").write_text(f"# Overrides\n{parameters}")
-        addresses = ",".join(f"{self.host}:{7400 + 4 * i}" for i in range(REPLICA_COUNT))
+        addresses = ",".join(
+            f"{self.host}:{7400 + 4 * i}" for i in range(area_count * REPLICA_COUNT)
+        )
         command = [self.binary, "init", "--output=cluster", "--parameters=parameters.toml"]
         command += [f"--addresses={addresses}", "--expose-http", *init_options]
         if not any(option.startswith("--sensor-count") for option in init_options):
