@@ -304,3 +304,15 @@ def test_near_half_of_an_earlier_process_is_given_back_once_the_far_area_has_ans
     assert script.get_requests() == [None, None]
     script.open_session(1, ())
     assert script.get_requests() == [WITHOUT_PART[0], Wait((0, 2), 2)]
+
+
+@pytest.mark.parametrize(
+    ("far_segments", "expected"),
+    [((), [None, Move((0, 2), 0)]), ((0,), [Enter((), 0), Enter((0, 2), 2)])],
+)
+def test_path_in_an_area_that_has_not_answered_releases_nothing(far_segments, expected):
+    script = Script([(0, 2), None])
+    script.planner.request_path(PATH[2:4], [1])
+    assert script.get_requests() == [None, None]
+    script.open_session(1, far_segments)
+    assert script.get_requests() == expected

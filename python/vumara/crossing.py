@@ -192,10 +192,11 @@ class Planner:
     def _send_requests(self) -> None:
         self._settle_attempt()
         if self._is_path_detached():
-            # The refusal shows the application its error, and nothing is released.
-            first = self.path[0][0]
-            segments = tuple(segment for area, segment in self.path if area == first)
-            self._send_request(self._areas[first], Move(segments, 0))
+            if all(self._areas[area].train.reply for area, _ in self.path):
+                # The refusal shows the application its error, and nothing is released.
+                first = self.path[0][0]
+                segments = tuple(segment for area, segment in self.path if area == first)
+                self._send_request(self._areas[first], Move(segments, 0))
             return
         self._return_stray_links()
         parts = self._find_parts()
@@ -210,10 +211,9 @@ class Planner:
                 self._send_request(area, self._choose_request(index, parts))
 
     def _is_path_detached(self) -> bool:
-        """Return whether the train is known to hold no segment of a path that is not empty."""
-        trains = [(self._areas[area].train, segment // 2) for area, segment in self.path]
-        return bool(trains) and all(
-            each.reply and link not in each.held_links for each, link in trains
+        """Return whether the path is not empty, and no area has shown a segment of it as held."""
+        return bool(self.path) and not any(
+            segment // 2 in self._areas[area].train.held_links for area, segment in self.path
         )
 
     def _send_request(self, area: _Area, request: Request) -> None:
