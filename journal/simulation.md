@@ -313,6 +313,8 @@ A model traced every failure.
 | 71230698 | 1,480 ms | Late handshakes of replicas that had not responded for seconds made the client's round trip 2.5 s, which spaced its next attempts. | The shortest recent sample limits that spacing. |
 | 71030139, 71130619, 71210875 | `notification_load` | Two liars let a lower height count before the true one, so a sensor observed twice. | The check allows 2 observations per notification. |
 
+After these changes, 3,000 seeds from 72,000,000 and 250 from 1,072,000,000 had no failure. At the earlier rate they would have had under one, so that shows little.
+
 Stalls of a [rejoining replica](bugs/bug-rejoining-replica-cannot-vote.md) no longer count, which makes this search incomparable with the last one: there they were 27 of 44 misses.
 
 **Thin margins.** Some named schedules pass with their seed, but not with all. With 16 seeds, the national case of `replica_fetches_withheld_sets_as_fast_as_its_peers_accept_them`
