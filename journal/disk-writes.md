@@ -30,3 +30,8 @@ With trains in real time, the last build wrote 40 to the log, 11 to the archive 
 - **No batch in the log.** Once packed, a batch is a fifth of the log. Every start, the recovery of lost disks and the simulator's check of durability would have to derive batches.
 - **Differences across ticks** would also cover skewed arrivals, but a write could then no longer be read without the earlier ones, which pruning and the salvage of damaged logs rely on.
 - **Compressed snapshots.** zlib halves them, which is 7 GB a day.
+
+## Result
+
+On a quiet 32-core machine, at the block layer, in 3 runs of `scripts/benchmark.py idle disk`: 16 to 18 GB a day when idle, and 137 to 139 GB at 1x. **The target of 130 GB is missed.** The same method
+gave 364 and 521 GB for b7aab04. The difference from the threads' counters was not traced. It includes the file system's journal, and a short run also counts the first filling of log segments.

@@ -42,3 +42,8 @@ At 1x direct with trains in real time, the process took 0.71 cores at a median w
   one, the longest wait was 258 to 527 ms with it and 238 to 718 ms without, against a limit of 500. Sharing is now confined to the pace of 8 ms and to idle clusters, where it pays.
 - **Feedback every 40 ms on every link** failed the test of a flood of short messages, apparently because the link went down. It now waits that long only while under 2 KiB have arrived.
 - **Not built:** sleeping 200 µs after each poll, to read several peers' packets per wake-up. Wake-ups are about half of the ordering thread at 1x, and it would add that delay to each of 3 rounds.
+
+## Result
+
+On a quiet 32-core machine, in 3 runs: 0.06 to 0.07 cores when idle. At 1x direct it was 0.89 to 0.96, and 0.77 to 0.82 with trains in real time, so **the target of 0.65 is missed.** The median waits were
+9.3, 10.0 and 11.3 ms, the last on a starved host.
