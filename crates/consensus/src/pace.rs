@@ -20,6 +20,8 @@ pub(crate) struct Pace {
     voters: ReplicaMask,
     /// The last tick that runs at the minimum interval.
     last_fast_tick: u64,
+    /// See [`crate::saturation::Saturation::compute_load_interval`].
+    pub(crate) load_interval: Micros,
 }
 
 impl Pace {
@@ -29,6 +31,7 @@ impl Pace {
             input_at: now,
             voters: ReplicaMask::default(),
             last_fast_tick: 0,
+            load_interval: 0,
         }
     }
 
@@ -58,7 +61,7 @@ impl Pace {
         let interval = if self.is_idle(now, applied_tick) {
             settings.idle_tick_interval_us
         } else if applied_tick >= self.last_fast_tick {
-            settings.tick_interval_us
+            settings.tick_interval_us.max(self.load_interval)
         } else {
             0
         };

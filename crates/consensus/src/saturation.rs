@@ -4,12 +4,17 @@
 //! links with their votes, and use up the open ticks, which skews the clocks and excludes sets.
 
 use crate::timing::{TARGET_LATENCY, TICKS_IN_FLIGHT};
-use crate::{Micros, SECOND};
+use crate::{MILLISECOND, Micros, SECOND};
 
 /// The set size is averaged over about this many sets.
 const SET_SIZE_WEIGHT: u64 = 8;
 /// Longer ticks may fill the sets up to this percentage of their limit, so throughput can still rise.
 const MAX_FILL_PERCENT: u64 = 75;
+/// The interval grows by 1 ms per this many inputs a second in a replica's sets. A tick's fixed cost
+/// then leaves more of a busy processor to the inputs: see `journal/ordering-cost.md`.
+const LISTING_RATE_PER_INTERVAL_MS: u64 = 16_000;
+/// It leaves room for the interval to follow the latency.
+const MAX_LOAD_INTERVAL: Micros = 24 * MILLISECOND;
 
 #[derive(Debug)]
 pub(crate) struct Saturation {
@@ -56,9 +61,20 @@ impl Saturation {
 
     /// Returns the shortest tick interval that suits the backlog.
     pub(crate) fn compute_min_interval(&self) -> Micros {
+        self.limit_by_fill(self.duration.min(TARGET_LATENCY) / TICKS_IN_FLIGHT)
+    }
+
+    /// Returns the shortest tick interval that suits the rate of inputs.
+    pub(crate) fn compute_load_interval(&self) -> Micros {
+        let rate = self.mean_input_count * SECOND / self.mean_interval.max(1);
+        self.limit_by_fill(
+            (rate * MILLISECOND / LISTING_RATE_PER_INTERVAL_MS).min(MAX_LOAD_INTERVAL),
+        )
+    }
+
+    fn limit_by_fill(&self, interval: Micros) -> Micros {
         let max_input_count = self.max_set_inputs * MAX_FILL_PERCENT / 100;
-        (self.duration.min(TARGET_LATENCY) / TICKS_IN_FLIGHT)
-            .min(self.mean_interval * max_input_count / self.mean_input_count.max(1))
+        interval.min(self.mean_interval * max_input_count / self.mean_input_count.max(1))
     }
 }
 
@@ -96,5 +112,22 @@ mod tests {
         let mut saturation = Saturation::new(4_096);
         record_sets(&mut saturation, 200, 4_096, true);
         assert!(saturation.compute_min_interval() < 8_000);
+    }
+
+    #[test]
+    fn load_lengthens_the_interval_as_far_as_the_sets_have_room() {
+        for (max_set_inputs, input_count, expected_ms) in [
+            (4_096, 400, 2),
+            (64_000, 3_300, 20),
+            (64_000, 9_000, 24),
+            (4_096, 3_300, 9),
+        ] {
+            let mut saturation = Saturation::new(max_set_inputs);
+            record_sets(&mut saturation, 200, input_count, false);
+            assert_eq!(
+                saturation.compute_load_interval() / MILLISECOND,
+                expected_ms
+            );
+        }
     }
 }

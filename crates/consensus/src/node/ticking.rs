@@ -186,6 +186,7 @@ impl Node {
         self.cursors.is_idle = self.pace.is_idle(now, applied_tick);
         let waiting_time = self.get_waiting_time(now);
         self.lister.saturation.record_waiting_time(waiting_time);
+        self.pace.load_interval = self.lister.saturation.compute_load_interval();
         self.clock.paced_interval = (self.pace.choose_interval(now, applied_tick))
             .max(self.lister.saturation.compute_min_interval());
         self.clock.is_saturated = self.lister.saturation.is_saturated();
