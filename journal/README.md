@@ -72,7 +72,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [deadline-tail](deadline-tail.md): the simulator's seeds that missed the deadline.
 - [longest-wait](longest-wait.md) †: the faults that exceeded 1 s.
 - [latency](latency.md) †: where the latency goes at 1x.
-- [ordering-cost](ordering-cost.md) †: the CPU cost of ordering.
+- [ordering-cost](ordering-cost.md): the CPU cost of ordering. Its first part is about 0.1.0.
 - [throughput](throughput.md) †: the CPU cost of an input outside ordering.
 - [server-threads](server-threads.md) †: TCP peer links and the threads that serve devices.
 - [separate-machines](separate-machines.md) †: packet loss and returning sites on real networks.

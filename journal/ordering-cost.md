@@ -1,6 +1,6 @@
 # The CPU cost of ordering
 
-*This entry describes the leader-based ordering protocol of 0.1.0, which [parallel sets](../docs/design.md#agreement) replaced.*
+*The first part of this entry describes the leader-based ordering protocol of 0.1.0, which [parallel sets](../docs/design.md#agreement) replaced.*
 
 ## Problem
 
@@ -55,3 +55,64 @@ Tried and dropped at 40x offered, one run each: a target of 250 ms with bursts o
 
 Not tried: logging each distinct input once with a mask, and moving the pool and the ledger to a thread of their own. At its limit the ordering
 thread is the bottleneck, and about 30% of it is the kernel's cost per packet.
+
+# Without threads
+
+## Problem
+
+At 32x, `b7aab04` took 40% more processor time per input than the leader-based `1e265c6`. Ordering cost 720 ns per input, against a floor of about 150.
+
+**A profile hid the largest part.** The ledger started 12 threads for each large tick. Most lived for less than a sampling period, so `perf` missed them: at 16x it counted
+1.46 cores per replica, while the kernel counted 1.94 for the costliest. In isolation those threads more than doubled the ledger's time. `1e265c6` itself was not profiled again.
+
+## Each change by itself
+
+`cargo test --release -p vumara-consensus cost_tests -- --ignored --nocapture` has 2 million devices and ticks of 9,600 inputs, an eighth of them requests. These are
+ns of processor time per input, in 3 alternating runs at a load average near 90. The first two changes touch separate columns.
+
+| Version | Pool | Ledger |
+|---|---|---|
+| Before | 97, 73, 93 | 602, 577, 550 |
+| Before, on one processor and so without threads (one run) | 76 | 262 |
+| A slot's flags in its entry, and queues with a summary level | 73, 67, 67 | |
+| One table on the ordering thread, sorting keys instead of inputs, and a faster choice of column widths | | 167, 147, 142 |
+| And headers compared as words, with a second prefetch | 61, 70, 71 | 138, 148, 145 |
+
+**The last row gained nothing measurable here.** It was written for a stall in a profile of real replicas, where the ledger went from 77 to 69 millicores in single runs.
+There the same code takes 120 to 170 ns per input without its decoding, since other threads empty the caches.
+
+| Change | Measurement |
+|---|---|
+| Ticks of 24 ms instead of 8 at 16x | 1.99 instead of 2.38 µs per input, and a median wait of 44 instead of 28 ms. One pair of runs on a busy machine. The interval now follows the rate of inputs. |
+| Requests count by their packed length | See below. Measuring them is one more pass over each listed path. |
+
+**Requests could not drain.** A set may have twice the packed bytes of recent ones, but the pool counted requests unpacked, which is about 3 times as long. That has a fixed point, which
+notifications reached by adding requests. At `32x:pause`, the median request then waited 0.9 to 1.5 s and reports up to 17 s, on half-idle processors. A trace of every sixth
+set found it: their size was constant while the window had room. With the fix and the longer ticks, the same cases gave medians of 203 and 52 ms.
+
+## Results
+
+A quiet 32-core machine, 9 s per run, seeds 44 to 46. Each row is **one run**, except the first. `b7aab04` ran with its own load generator, which has no notifications.
+At the default speed of 5, notifications raise the requests to 2.5 times that generator's.
+
+| Case | Speed of trains | µs per input | Cores | Longest wait, ms |
+|---|---|---|---|---|
+| `32x:pause`, `b7aab04` | 5 | 2.44; 2.29 | 2.65; 2.49 | 415; 266 |
+| `32x:pause` | 5 | 2.00 | 2.39 | **4,653** |
+| `32x:pause` | 1 | 1.80 | 1.90 | 254 |
+| `48x:pause` | 1 | 1.61 | 2.54 | **4,337** |
+| `64x:pause` | 1 | | | **The cluster did not become ready** |
+
+With one core per replica, a ramp kept the deadline up to 16x at speed 5, and up to 18x at speed 1. `b7aab04` reached 17.6x on another such machine.
+**So half the time per input, 64x and twice the capacity are all missed.** During the start-up at 64x, the execution threads averaged 0.94 cores, ordering 0.54 and the device threads 0.48, so execution is the limit there.
+On one core, the three take about a third each. An overloaded core answers 21.5x, so the ramp ends before the processor does, which was not traced.
+
+## Considered, and not built
+
+| Option | Why not |
+|---|---|
+| Persistent ledger threads | The whole ordering thread takes half of a core at 64x. |
+| A payload sent once | It adds a hop and a fallback. Decoding all 7 listings of each request is under 2% of a replica. |
+| 5 listings per request at any load | An estimated 1.5% of a replica, and it delays a device that reaches only 3 replicas. |
+| Listings indexed by device instead of by hash | A faulty owner could make chains of 128 listings per slot. |
+| Forgetting matched inputs before the period ends | Ticks that are open at an upgrade must give the same batches, so both rules would stay. |

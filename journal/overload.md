@@ -7,6 +7,31 @@ the highest load that keeps the deadline for 30 s. Requests must stay under 1 s 
 
 The first part of this entry is the present design. The rest is the miss before it, whose cause was then unknown.
 
+## The report share
+
+Receipts [let sensors skip reports](flow-control.md). The first share fell linearly with the age of the oldest waiting report, while a backlog had lasted 1 s. A trace of
+one replica at twice its capacity showed it swinging between 255 and 16. That age lags a change of the share by the age itself. And shedding emptied the queue, which ended
+the overload for at least 1 s, and let lagging replicas start their relays.
+
+| Rule | Why |
+|---|---|
+| The share follows the queue's length over the recent rate of admission. | That is the wait of a new report, and has no lag. |
+| It halves per 100 ms. | The loop's gain then does not depend on the size of the overload. |
+| Throttling starts with the first shedding. | A skipped report misses the deadline. Near the capacity, a short stall leaves a backlog for seconds that misses nothing. |
+| The overload lasts until the saturation ends. | An empty queue after shedding is no recovery. |
+| Admission keeps to the mean rate only while the window queues. | After a collapse, the mean rate took 1.5 s to double. |
+
+These were measured only together. In the simulator, at 98% of the capacity, 5 seeds of 5 recover within 3 s, where that test failed before.
+`scripts/benchmark.py --duration-s 10 --motion-speedup 1 overload_18x` ran once on a quiet machine, with the [changes to ordering](ordering-cost.md#without-threads):
+
+| Answered at 36x | Longest request, ms | Changed report, ms | Any report, ms | From 3 s afterwards, ms |
+|---|---|---|---|---|
+| 21.5x | 421 | 420 | 3,253 | 365 |
+
+At the default speed of 5, a run at 28x on a busy machine answered 11.7x, and a request waited 1,048 ms. About 100,000 requests a second then filled the core by themselves.
+
+**No shedding layer was deleted.** Setting reports aside is the throttle's trigger, and the only bound for devices that ignore receipts. The device thread's shedding bounds memory while ordering is blocked.
+
 ## Why throughput fell, and what fixed it
 
 Counters in one replica, printed every second, found in minutes what profiles had not: listings, final inputs, exclusions and each queue's delay.
