@@ -54,11 +54,13 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [disaster-recovery](disaster-recovery.md) †: recovery after 3 or more logs are lost.
 - [recovery-manifest](recovery-manifest.md): why a recovered epoch has new keys and recorded ancestors.
 - [reconfiguration](reconfiguration.md): changes of layout, roster, parameters and keys in a running cluster.
+- [master-secret-replacement](master-secret-replacement.md): how devices get a replica's new key without a visit.
 - [link-publication](link-publication.md): why replicas order their own signatures of a change's link.
 
 ## Operation and audit
 
 - [fault-margin](fault-margin.md): how the margin learns which replicas devices reach.
+- [control-room-curves-and-flags](control-room-curves-and-flags.md): drawing real track, and keeping trains' flags apart.
 - [observer](observer.md): an audit log that public keys alone can verify.
 - [audit-completeness](audit-completeness.md): how the audit log survives restarts and retention.
 
