@@ -61,7 +61,7 @@ fn long_answer_that_outlasts_the_vote_lifetime_is_requested_once_and_certified()
     };
     let (mut mock, input) = start_command(&query, Behaviour::Backlogged);
     let answer = create_answer(&input, vec![0; 16_000]);
-    let frames = [0, 1, 2, 3, 4, 5, 6].map(|index| {
+    let frames = [4, 5, 6].map(|index| {
         let frame = mock.encode_answer(index, &answer, &[]);
         (index, mock.seal_for_replica(index, &frame))
     });

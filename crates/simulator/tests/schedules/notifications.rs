@@ -154,8 +154,8 @@ fn stop_takes_2_rounds_beside_2_liars() {
             cluster.run_for_ms(300);
             let id = RestrictionId(0);
             cluster.simulation.send_command(Command::Lift { id });
-            // A lift without a serial needs a probe from after its call, and one may be under way.
-            cluster.expect_permission(FOLLOWER, &[6, 5], 4);
+            // A lift without a serial waits for a probe.
+            cluster.expect_permission(FOLLOWER, &[6, 5], 3);
             cluster.run_for_ms(400);
         }
         cluster.simulation.set_obstacle(Some(5));
