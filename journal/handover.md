@@ -57,7 +57,10 @@ the second that a periodic release adds.
 | Seen under attack | Cause | Change |
 |---|---|---|
 | Stops of up to 297 ms, and `StopAll` in 459 to 506 ms | The application's next request superseded the repetition whose answer carried the stop, which then took a third round. By the rate of calls that hits about one train in ten, and so always the last of 4,000. | A superseded certificate shrinks the permission. |
-| Requests wait 125 to 145 ms in the second of a `StopAll`, even under the mildest fault | Each replica writes 4,000 notifications, reads 4,000 requests and writes 4,000 answers. The load generator does the same for 7 replicas, and its 8 threads fell up to 55 ms behind. | The generator has more threads. |
+| Requests wait 125 to 145 ms in the second of a `StopAll`, even under the mildest fault | Each replica writes 4,000 notifications, reads 4,000 requests and writes 4,000 answers. The load generator does the same for 7 replicas, and its 8 threads fell up to 55 ms behind. | The generator has more threads, and so has a replica for direct trains. |
+
+These changes were not measured apart. Together, and with slower ticks, they gave `StopAll` in 307 to 319 ms, and stops of up to 249, 220 and 299 ms. The longest `StopAll` was always under the adaptive attack.
+One wait of 273 ms, in a run whose host withheld processor time, was not traced.
 
 ## Measuring it
 
