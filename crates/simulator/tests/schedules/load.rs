@@ -145,8 +145,13 @@ fn lifts_without_a_serial_keep_the_deadline_in_an_overload_of_the_links() {
     }
 }
 
-/// Runs single-core replicas just under their capacity, except for 4 s at `peak_factor` times that.
-fn check_recovery_near_capacity(seed: u64, peak_factor: u64, load_resend_timeout_us: Option<u64>) {
+/// Runs single-core replicas just under their capacity, except for `peak_ms` at `peak_factor` times that.
+fn check_recovery_near_capacity(
+    seed: u64,
+    peak_factor: u64,
+    peak_ms: u64,
+    load_resend_timeout_us: Option<u64>,
+) {
     const REPORTS_PER_S: u64 = 94_000;
     let mut cluster = Cluster::start(Config {
         seed,
@@ -165,7 +170,7 @@ fn check_recovery_near_capacity(seed: u64, peak_factor: u64, load_resend_timeout
     };
     let wait_us = measure_wait(1, 4_000);
     assert!(wait_us <= SECOND, "before the peak, wait_us={wait_us}");
-    measure_wait(peak_factor, 4_000);
+    measure_wait(peak_factor, peak_ms);
     // A wait over 1 s that starts 3 s after the overload ends after 4 s.
     let [_, wait_us, later_wait_us] = [(); 3].map(|()| measure_wait(1, 4_000));
     assert!(
@@ -182,7 +187,16 @@ fn check_recovery_near_capacity(seed: u64, peak_factor: u64, load_resend_timeout
 #[test]
 fn load_near_the_capacity_keeps_the_deadline_after_an_overload() {
     for seed in 1..6 {
-        check_recovery_near_capacity(seed, 2, None);
+        check_recovery_near_capacity(seed, 2, 4_000, None);
+    }
+}
+
+/// Seeds 4, 5, 6 and 8 of the first 8 wait for 2.2 s. Processes have waited for 4 s at twice the capacity.
+#[test]
+#[should_panic(expected = "the overload persists for over 4 s")]
+fn load_keeps_the_deadline_after_an_overload_of_30_s() {
+    for seed in 4..7 {
+        check_recovery_near_capacity(seed, 3, 30_000, None);
     }
 }
 
@@ -190,12 +204,12 @@ fn load_near_the_capacity_keeps_the_deadline_after_an_overload() {
 #[test]
 #[should_panic(expected = "the overload persists")]
 fn load_that_ignores_receipts_keeps_the_deadline_after_an_overload() {
-    check_recovery_near_capacity(0, 2, Some(500 * MILLISECOND));
+    check_recovery_near_capacity(0, 2, 4_000, Some(500 * MILLISECOND));
 }
 
 #[test]
 fn load_near_the_capacity_keeps_the_deadline_without_an_overload() {
-    check_recovery_near_capacity(0, 1, None);
+    check_recovery_near_capacity(0, 1, 4_000, None);
 }
 
 /// Until C has executed the proposal, it does not know the keys of ticks that are 2,048 later.
