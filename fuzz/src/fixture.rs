@@ -40,6 +40,7 @@ pub static CLUSTER: LazyLock<Arc<Cluster>> = LazyLock::new(|| {
         id: ClusterId([1; 16]),
         epoch: 0,
         inheritance: None,
+        recovery_keys: None,
         configuration_number: 0,
         roster: ROSTER,
         genesis: GENESIS.checkpoint,

@@ -9,7 +9,7 @@ use vumara_change::{KeySchedule, ReplicaAddresses};
 use vumara_layout::Layout;
 use vumara_protocol::{
     Checkpoint, Cluster, ClusterId, DeviceRoster, Digest, Ed25519Verifier, HashDomain, Inheritance,
-    MAX_FAULTY_COUNT, PublicKey, REPLICA_COUNT, ReplicaId, SnapshotImage,
+    MAX_FAULTY_COUNT, PublicKey, REPLICA_COUNT, RecoveryKeys, ReplicaId, SnapshotImage,
 };
 
 use crate::{ClusterDirectory, ConfigError, FormatVersion, Visibility, read_toml};
@@ -71,6 +71,12 @@ pub struct ClusterConfig {
     /// that changes add are only in the replicated state.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub guest_dispatchers: Vec<DispatcherId>,
+    /// The replicas that have had another address than in the cluster's first file, before this epoch.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub moved_replicas: Vec<ReplicaId>,
+    /// The keys that sign later manifests. Without them, no reader adopts an epoch from the network.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovery_keys: Option<RecoveryKeys>,
     /// The devices that may send inputs.
     pub roster: DeviceRoster,
     /// The time limits and quotas of the movement-authority rules.
@@ -147,6 +153,9 @@ impl ClusterConfig {
             return refuse(format!(
                 "replicas[{replica}].public_key={key} is not an Ed25519 public key"
             ));
+        }
+        if let Some(Err(error)) = self.recovery_keys.map(|keys| keys.validate()) {
+            return refuse(format!("recovery_keys.{error}"));
         }
         if self.roster.device_count() > DeviceRoster::MAX_DEVICE_COUNT {
             return refuse(format!(
@@ -236,6 +245,7 @@ impl ClusterConfig {
             roster: self.roster,
             genesis: self.genesis,
             inheritance: self.inheritance.clone(),
+            recovery_keys: self.recovery_keys,
             verifier: Arc::new(verifier),
         })
     }

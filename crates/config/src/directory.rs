@@ -14,6 +14,8 @@ impl ClusterDirectory {
     pub const LAYOUT_FILE: &str = "layout.bin";
     /// The published changes, if there are any.
     pub const CHANGES_FILE: &str = "changes.bin";
+    /// The statements of the recovery keys, if there are any.
+    pub const STATEMENTS_FILE: &str = "recovery.bin";
     /// The snapshot that the epoch starts from.
     pub const GENESIS_FILE: &str = "genesis.snapshot";
 

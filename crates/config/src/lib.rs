@@ -11,6 +11,7 @@ mod observer;
 mod pinned_keys;
 mod prepare;
 mod provisioning;
+mod statements;
 
 pub use changes::{list_differences, read_published_changes};
 pub use cluster::{ChangeHistory, ClusterConfig, ReplicaEntry};
@@ -28,4 +29,5 @@ pub use network::{
 pub use observer::{ObserverKeys, derive_observer_key};
 pub use prepare::{read_change_file, write_change_file};
 pub use provisioning::{OBSERVER_DEVICE, ProvisioningKeys};
+pub use statements::{read_statements, write_statements};
 pub use vumara_change::ReplicaAddresses;

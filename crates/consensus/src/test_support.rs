@@ -16,6 +16,7 @@ pub(crate) fn create_identities() -> Vec<Identity> {
         id: ClusterId([1; 16]),
         epoch: 0,
         inheritance: None,
+        recovery_keys: None,
         configuration_number: 0,
         roster: DeviceRoster {
             sensor_count: 100,

@@ -23,7 +23,7 @@ mod watcher;
 pub use device::{
     ConnectionError, DeviceEndpoint, EndpointStatistics, MAX_CONNECTIONS_PER_SENDER,
     MAX_EXCESS_BYTES_PER_WINDOW, MAX_GATEWAY_EXCESS_BYTES_PER_WINDOW, MAX_INPUTS_PER_WINDOW,
-    MAX_KEYS_PER_WINDOW, MIN_OUTPUT_LIMIT_BYTES, RATE_WINDOW_US,
+    MAX_KEYS_PER_WINDOW, MIN_OUTPUT_LIMIT_BYTES, RATE_WINDOW_US, ServedStatements,
 };
 pub use error::ExecutionError;
 pub use executor::{

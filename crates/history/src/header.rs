@@ -69,6 +69,7 @@ impl Header {
             id: self.cluster_id,
             epoch: self.epoch,
             inheritance: None,
+            recovery_keys: None,
             configuration_number: 0,
             roster: self.roster,
             genesis: SnapshotImage::new(BatchId::default(), Vec::new()).checkpoint,

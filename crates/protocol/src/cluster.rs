@@ -1,8 +1,8 @@
 //! The public facts of a cluster, and one replica's identity in it.
 
 use crate::{
-    Checkpoint, DeviceRoster, Inheritance, ReplicaId, ReplicaMask, Signature, SignatureDomain,
-    SignedMessage, Signer, Verifier,
+    Checkpoint, DeviceRoster, Inheritance, RecoveryKeys, RecoveryState, ReplicaId, ReplicaMask,
+    Signature, SignatureDomain, SignedMessage, Signer, Verifier,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -66,11 +66,22 @@ pub struct Cluster {
     pub genesis: Checkpoint,
     /// `None` in epoch 0, and in an epoch whose cluster file has no such table.
     pub inheritance: Option<Inheritance>,
+    /// The keys that sign later manifests, as the cluster file has them.
+    pub recovery_keys: Option<RecoveryKeys>,
     /// [`crate::Ed25519Verifier`] over the replicas' public keys.
     pub verifier: Arc<dyn Verifier>,
 }
 
 impl Cluster {
+    /// Returns what verifies the next recovery statement, or `None` without recovery keys.
+    pub fn to_recovery_state(&self) -> Option<RecoveryState> {
+        Some(RecoveryState {
+            cluster_id: self.id,
+            epoch: self.epoch,
+            keys: self.recovery_keys?,
+        })
+    }
+
     /// Returns the bytes to sign for `payload`: domain, cluster identifier, epoch and payload.
     ///
     /// Two recoveries can give one epoch different genesis states. So after one, what replicas sign

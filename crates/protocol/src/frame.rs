@@ -9,6 +9,7 @@ mod keys;
 mod link;
 mod notification;
 mod receipt;
+mod recovery;
 mod seal;
 
 pub use acknowledgement_group::{
@@ -22,6 +23,9 @@ pub use keys::{
 pub use link::{LinkFrame, MAX_LINK_BYTES, MAX_LINK_FRAME_BYTES, write_link_request_frame};
 pub use notification::{MAX_NOTIFIED_DEVICE_COUNT, NotificationFrame, Subscription};
 pub use receipt::{Receipt, SessionHint, write_receipt_request_frame};
+pub use recovery::{
+    AssemblyStep, RECOVERY_PART_BYTES, RecoveryPart, RecoveryRequest, StatementAssembler,
+};
 pub use seal::{Nonce, NonceFrame, Seal, Sealer, compute_key_digest, write_key_proof_frame};
 
 use crate::mac::compute_tags;
@@ -332,6 +336,8 @@ pub enum DeviceFrame<'a> {
     Ping,
     /// Asks for the links from this configuration number on.
     LinkRequest(u32),
+    /// Asks for a part of the next statement of the recovery keys.
+    RecoveryRequest(RecoveryRequest),
     /// Asks for seals.
     Nonce(NonceFrame),
     /// Asks for the keys of the replica's present master secret.
@@ -365,6 +371,9 @@ impl<'a> DeviceFrame<'a> {
             keys::KEY_REQUEST_TYPE => Self::KeyRequest(KeyRequestFrame::read_body(&mut body)?),
             notification::SUBSCRIBE_TYPE => Self::Subscribe(Subscription::read_body(&mut body)?),
             receipt::RECEIPT_REQUEST_TYPE => Self::ReceiptRequest(body.read_u64()?),
+            recovery::RECOVERY_REQUEST_TYPE => {
+                Self::RecoveryRequest(RecoveryRequest::read_body(&mut body)?)
+            }
             link::LINK_REQUEST_TYPE => Self::LinkRequest(body.read_u32()?),
             _ => return Err(DecodeError::invalid_field("frame_type", frame_type)),
         };
@@ -525,6 +534,8 @@ pub enum ReplicaFrame<'a> {
     Pong,
     /// A link of the chain of configurations.
     Link(LinkFrame<'a>),
+    /// A requested part of a statement of the recovery keys.
+    RecoveryPart(RecoveryPart<'a>),
     /// The seal of the next frame, which has not been checked.
     Seal(Seal),
     /// A signature on [`compute_key_digest`] of the key of the seals.
@@ -573,6 +584,7 @@ impl<'a> ReplicaFrame<'a> {
             }
             receipt::RECEIPT_TYPE => Self::Receipt(Receipt::read_body(&mut body)?),
             receipt::SESSION_HINT_TYPE => Self::SessionHint(SessionHint::read_body(&mut body)?),
+            recovery::RECOVERY_PART_TYPE => Self::RecoveryPart(RecoveryPart::read_body(&mut body)?),
             link::LINK_TYPE => Self::Link(LinkFrame {
                 number: body.read_u32()?,
                 encoding: std::mem::take(&mut body.0),

@@ -22,6 +22,7 @@ mod packed_inputs;
 pub mod prefetch;
 mod priority;
 mod reader;
+mod recovery;
 mod roster;
 mod signature;
 mod tick_statement;
@@ -55,6 +56,10 @@ pub use owner_statements::{LinkSignature, OwnerClocks, OwnerStatements};
 pub use packed_inputs::PackedInputs;
 pub use priority::Priority;
 pub use reader::DecodeError;
+pub use recovery::{
+    MAX_STATEMENT_BYTES, RECOVERY_KEY_COUNT, RECOVERY_QUORUM, RecoveryKeys, RecoveryState,
+    RecoveryStatement, SignedStatement, StatementContent, StatementError,
+};
 pub use roster::{DeviceClass, DeviceRoster};
 pub use signature::{
     Ed25519Verifier, KEY_ACTIVATION_TICKS, PublicKey, Signature, SignatureDomain, SignedMessage,

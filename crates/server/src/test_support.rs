@@ -15,6 +15,7 @@ pub(crate) fn create_identities(seed: u8) -> Vec<Identity> {
         id: ClusterId([seed; 16]),
         epoch: 0,
         inheritance: None,
+        recovery_keys: None,
         configuration_number: 0,
         roster: DeviceRoster::EMPTY,
         genesis: SnapshotImage::new(BatchId::default(), vec![0]).checkpoint,

@@ -13,7 +13,7 @@ use vumara_protocol::frame::{PING_FRAME, ReplicaFrame, write_link_request_frame}
 use crate::device_port::receive_bytes;
 
 /// For connecting to one replica, and for each of its responses.
-const RESPONSE_TIMEOUT: Duration = Duration::from_millis(500);
+pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Adds to `config` the verified links that any reachable replica has. Returns whether there were
 /// any. One correct replica at a known address suffices.

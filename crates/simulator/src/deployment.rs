@@ -105,6 +105,7 @@ impl Deployment {
                 id,
                 epoch: 0,
                 inheritance: None,
+                recovery_keys: None,
                 configuration_number: 0,
                 roster: DeviceRoster {
                     sensor_count: block_count,

@@ -213,6 +213,7 @@ impl MockCluster {
             id: ClusterId([9; 16]),
             epoch: EPOCH,
             inheritance: None,
+            recovery_keys: None,
             configuration_number: 0,
             roster,
             genesis: SnapshotImage::new(BatchId::default(), vec![0]).checkpoint,

@@ -10,8 +10,8 @@ use vumara_authority::{Command, Encoding, Request};
 use vumara_change::{ClusterCommand, is_cluster_payload};
 use vumara_consensus::Micros;
 use vumara_protocol::frame::{
-    DeviceFrame, ExecutedReport, Grouping, InputGroupFrame, PONG_FRAME, Subscription,
-    UnverifiedInput, sum_input_tags,
+    DeviceFrame, ExecutedReport, Grouping, InputGroupFrame, PONG_FRAME, RecoveryRequest,
+    Subscription, UnverifiedInput, sum_input_tags,
 };
 use vumara_protocol::{
     Challenge, DecodeError, DeviceId, INPUT_HEADER_BYTES, InputError, InputKind, InputRef,
@@ -20,7 +20,7 @@ use vumara_protocol::{
 
 /// The buffers that an idle connection keeps before its first valid input.
 pub(super) const IDLE_BUFFER_BYTES: usize = 1 << 10;
-/// Before its first valid input, a connection with this many unsent bytes gets no more links.
+/// Before its first valid input, a connection with this many unsent bytes gets no more links or statements.
 const MAX_UNAUTHENTICATED_OUTPUT_BYTES: usize = 8 << 10;
 
 /// Why a connection must be closed.
@@ -61,6 +61,8 @@ pub(super) struct Connection {
     pub(super) limiter: RateLimiter,
     pub(super) grouping: Grouping,
     pub(super) subscription: Subscription,
+    /// The newest request, until a statement answers it.
+    pub(super) recovery_request: Option<RecoveryRequest>,
     pub(super) seals: SealState,
     /// The answers that wait for `next_write_us`: those in `held_reports`, and some in `output`.
     pub(super) held_count: usize,
@@ -84,6 +86,7 @@ impl Connection {
             limiter: RateLimiter::new(sampling_seed),
             grouping: Grouping::default(),
             subscription: Subscription::default(),
+            recovery_request: None,
             seals: SealState::default(),
             held_reports: Vec::new(),
             held_count: 0,
@@ -150,13 +153,16 @@ impl Connection {
                     self.subscription = subscription;
                 }
                 Some(DeviceFrame::LinkRequest(first_number)) => {
-                    let has_room = !self.first_senders.is_empty()
-                        || self.get_output().len() < MAX_UNAUTHENTICATED_OUTPUT_BYTES;
-                    if self.limiter.admit_ping()
-                        && has_room
+                    if self.admit_public_request()
                         && let Some(output) = self.reserve_output()
                     {
                         context.link_frames.write_response(first_number, output);
+                    }
+                }
+                Some(DeviceFrame::RecoveryRequest(request)) => {
+                    if self.admit_public_request() && self.reserve_output().is_some() {
+                        self.recovery_request = Some(request);
+                        self.answer_recovery_request(context.statements);
                     }
                 }
                 Some(DeviceFrame::KeyRequest(request)) => {
@@ -191,6 +197,13 @@ impl Connection {
                 }
             }
         }
+    }
+
+    /// Counts a request that needs no key, and returns whether it may be answered.
+    fn admit_public_request(&mut self) -> bool {
+        self.limiter.admit_ping()
+            && (!self.first_senders.is_empty()
+                || self.get_output().len() < MAX_UNAUTHENTICATED_OUTPUT_BYTES)
     }
 
     fn handle_inputs(

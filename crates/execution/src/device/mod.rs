@@ -9,6 +9,7 @@ mod rate_limit;
 mod receive_context;
 mod seals;
 mod senders;
+mod statements;
 
 pub use connection::ConnectionError;
 pub use rate_limit::{
@@ -17,6 +18,7 @@ pub use rate_limit::{
 };
 pub use receive_context::EndpointStatistics;
 pub use senders::MAX_CONNECTIONS_PER_SENDER;
+pub use statements::ServedStatements;
 
 use crate::{ConnectionId, Received};
 use connection::{Connection, IDLE_BUFFER_BYTES};
@@ -24,6 +26,7 @@ use links::LinkFrames;
 use receive_context::{ReceiveContext, Verifier};
 use senders::SenderTable;
 use std::collections::VecDeque;
+use std::sync::Arc;
 use vumara_consensus::{FlowStatus, Micros};
 use vumara_protocol::frame::{Hello, PROTOCOL_VERSION};
 use vumara_protocol::{
@@ -73,6 +76,7 @@ pub struct DeviceEndpoint {
     thread_index: u8,
     verifier: Verifier,
     link_frames: LinkFrames,
+    statements: Arc<ServedStatements>,
     connections: Connections,
     /// The connections that have held answers.
     holding_connections: Vec<ConnectionId>,
@@ -99,6 +103,7 @@ impl DeviceEndpoint {
             identity,
             thread_index,
             link_frames: LinkFrames::default(),
+            statements: Arc::default(),
             connections: Connections::default(),
             holding_connections: Vec::new(),
             group_buffer: InputList::default(),
@@ -169,6 +174,7 @@ impl DeviceEndpoint {
             identity: &self.identity,
             verifier: &self.verifier,
             link_frames: &self.link_frames,
+            statements: &self.statements,
             senders: &mut self.senders,
             received,
             group_buffer: &mut self.group_buffer,

@@ -2,6 +2,7 @@
 
 use super::links::LinkFrames;
 use super::senders::SenderTable;
+use super::statements::ServedStatements;
 use crate::Received;
 use std::cell::OnceCell;
 use std::sync::Arc;
@@ -46,6 +47,7 @@ pub(super) struct ReceiveContext<'a> {
     pub(super) identity: &'a Identity,
     pub(super) verifier: &'a Verifier,
     pub(super) link_frames: &'a LinkFrames,
+    pub(super) statements: &'a ServedStatements,
     pub(super) senders: &'a mut SenderTable,
     pub(super) received: &'a mut Received,
     pub(super) group_buffer: &'a mut InputList,

@@ -52,6 +52,7 @@ impl Deployment {
             id: ClusterId([0xc1; 16]),
             epoch: 1,
             inheritance: None,
+            recovery_keys: None,
             configuration_number: 0,
             roster,
             genesis: genesis.checkpoint,

@@ -162,6 +162,7 @@ mod tests {
             id: ClusterId([0; 16]),
             epoch: 0,
             inheritance: None,
+            recovery_keys: None,
             configuration_number: 0,
             roster: DeviceRoster::EMPTY,
             genesis: checkpoint,

@@ -34,6 +34,8 @@ pub enum SignatureDomain {
     SecretId = 15,
     /// A claim about a tick of the agreement.
     TickStatement = 16,
+    /// A statement of the recovery keys. No replica signs it.
+    RecoveryStatement = 32,
 }
 
 /// An Ed25519 signature.
@@ -59,6 +61,12 @@ impl PublicKey {
     /// order, such as the all-zero encoding, under which the all-zero signature is always valid.
     pub fn has_small_order(&self) -> bool {
         VerificationKey::try_from(self.0).is_ok_and(|key| key.verify(&[0; 64].into(), &[]).is_ok())
+    }
+
+    /// Returns whether this key has signed `message`.
+    pub(crate) fn verify_signature(&self, message: &[u8], signature: &Signature) -> bool {
+        VerificationKey::try_from(self.0)
+            .is_ok_and(|key| (key.verify(&signature.0.into(), &add_prefix(message))).is_ok())
     }
 }
 

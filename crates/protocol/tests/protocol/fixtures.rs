@@ -27,6 +27,7 @@ pub fn create_cluster() -> Cluster {
         id: ClusterId([0xc1; 16]),
         epoch: 1,
         inheritance: None,
+        recovery_keys: None,
         configuration_number: 0,
         roster: DeviceRoster {
             sensor_count: 4,

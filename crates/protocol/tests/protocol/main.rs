@@ -6,5 +6,6 @@ mod decoders;
 mod fixtures;
 mod groups;
 mod packed_inputs;
+mod recovery;
 mod signatures;
 mod vectors;

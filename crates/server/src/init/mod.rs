@@ -174,6 +174,8 @@ fn write_cluster(
         cluster_id,
         epoch: 0,
         inheritance: None,
+        moved_replicas: Vec::new(),
+        recovery_keys: None,
         layout_digest: Digest(options.layout.digest()),
         rules_digest: Digest::default(),
         guest_dispatchers: Vec::from_iter(
