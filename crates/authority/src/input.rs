@@ -226,6 +226,23 @@ impl Command {
         }
     }
 
+    /// Returns whether the command changes no state.
+    pub fn is_query(&self) -> bool {
+        matches!(
+            self,
+            Self::ListRestrictions { .. }
+                | Self::ListRestrictionDetails { .. }
+                | Self::ListReasons { .. }
+                | Self::ListTrains { .. }
+                | Self::ListPassages { .. }
+                | Self::ListProposals { .. }
+                | Self::ShowRestriction { .. }
+                | Self::ShowTrain { .. }
+                | Self::ShowTrainDetails { .. }
+                | Self::ShowBlock { .. }
+        )
+    }
+
     /// Returns the command that takes effect, and the serial that it names, if any.
     pub fn split_serial(&self) -> (&Self, Option<Serial>) {
         match self {

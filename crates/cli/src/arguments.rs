@@ -21,8 +21,16 @@ impl ClusterArgument {
         Ok(ClusterConfig::load(self.get_cluster_path()?)?)
     }
 
+    /// Ignores the manifests that clients have stored.
+    pub fn load_installed_config(&self) -> Result<ClusterConfig> {
+        Ok(ClusterConfig::load_installed(self.get_cluster_path()?)?)
+    }
+
+    /// Like [`Self::load_config`], without the changes.
     pub fn load_initial_config(&self) -> Result<ClusterConfig> {
-        Ok(ClusterConfig::load_initial(self.get_cluster_path()?)?)
+        let mut config = ClusterConfig::load_initial(self.get_cluster_path()?)?;
+        config.adopt_stored_statements(&config.get_link_directory());
+        Ok(config)
     }
 
     /// Returns the network that the argument names instead of a cluster, if it does.

@@ -118,7 +118,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             "--address names replica={replica} twice"
         );
     }
-    let config = arguments.cluster.load_config()?;
+    let config = arguments.cluster.load_installed_config()?;
     let has_survivors = !arguments.survivors.is_empty();
     let options = RecoveryOptions {
         audit_tail: (arguments

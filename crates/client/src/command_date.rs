@@ -58,6 +58,15 @@ impl CommandDate {
         }
     }
 
+    /// Returns this date for a later epoch, in which its height means nothing.
+    pub(crate) fn discard_height(self) -> Self {
+        Self {
+            known_height: 0,
+            known_wait_s: 0,
+            ..self
+        }
+    }
+
     /// Returns the date of the command in `payload`, if it may need a second dispatcher.
     pub(crate) fn adapt_to_command(self, payload: &[u8]) -> Option<Self> {
         let max_age_us = match Command::decode(payload) {

@@ -2,33 +2,33 @@
 
 use vumara_protocol::DeviceId;
 
-const PAGE_LENGTH: usize = 1024;
-const ABSENT: u32 = u32::MAX;
+use crate::DeviceHandle;
 
-/// Maps identifiers to indexes, in pages that are allocated on demand.
+const PAGE_LENGTH: usize = 1024;
+
+/// Maps identifiers to handles, in pages that are allocated on demand. It does not depend on the
+/// roster, which a recovery can shrink.
 ///
 /// Replicas answer in order of identifier, so a batch walks this table in order. A hash map costs
 /// two cache misses per lookup instead.
 #[derive(Default)]
 pub(crate) struct DeviceTable {
-    pages: Vec<Option<Box<[u32; PAGE_LENGTH]>>>,
+    pages: Vec<Option<Box<[Option<DeviceHandle>; PAGE_LENGTH]>>>,
 }
 
 impl DeviceTable {
     #[inline]
-    pub(crate) fn get_index(&self, device: DeviceId) -> Option<usize> {
+    pub(crate) fn find_handle(&self, device: DeviceId) -> Option<DeviceHandle> {
         let page = self.pages.get(device.0 as usize / PAGE_LENGTH)?.as_ref()?;
-        let index = page[device.0 as usize % PAGE_LENGTH];
-        (index != ABSENT).then_some(index as usize)
+        page[device.0 as usize % PAGE_LENGTH]
     }
 
-    /// `device` must be absent.
-    pub(crate) fn insert_index(&mut self, device: DeviceId, index: u32) {
+    pub(crate) fn insert_handle(&mut self, device: DeviceId, handle: DeviceHandle) {
         let page_index = device.0 as usize / PAGE_LENGTH;
         if self.pages.len() <= page_index {
             self.pages.resize(page_index + 1, None);
         }
-        let page = self.pages[page_index].get_or_insert_with(|| Box::new([ABSENT; PAGE_LENGTH]));
-        page[device.0 as usize % PAGE_LENGTH] = index;
+        let page = self.pages[page_index].get_or_insert_with(|| Box::new([None; PAGE_LENGTH]));
+        page[device.0 as usize % PAGE_LENGTH] = Some(handle);
     }
 }

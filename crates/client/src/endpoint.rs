@@ -1,6 +1,6 @@
 //! The boundary between the client's logic and whatever carries its bytes.
 
-use vumara_protocol::{ClusterId, DecodeError, ReplicaId};
+use vumara_protocol::{ClusterId, DecodeError, ReplicaId, StatementError};
 
 /// Microseconds on a monotonic clock with any origin. A train's clock must count suspended time.
 pub type Micros = u64;
@@ -64,6 +64,18 @@ pub enum ConnectionError {
     /// A configuration change gave the replica another address.
     #[error("the replica has moved")]
     Moved,
+    /// The client has adopted a later epoch.
+    #[error("a recovery has ended the epoch")]
+    EpochEnded,
+    /// The replica sent a manifest or recovery keys that the client's recovery keys have not signed.
+    #[error(transparent)]
+    InvalidStatement(#[from] StatementError),
+    /// The replica is faulty, or the recovery was not signed.
+    #[error("the address announces epoch={epoch}, but sent no signed manifest of it")]
+    UnprovenEpoch {
+        /// The epoch in the replica's first frame.
+        epoch: u32,
+    },
     /// The address belongs to another replica, cluster, epoch or protocol version.
     #[error(
         "the address serves replica={replica} cluster_id={cluster_id} epoch={epoch} \
@@ -86,7 +98,7 @@ pub trait Endpoint {
     /// Removes the next action.
     fn poll_action(&mut self) -> Option<Action>;
 
-    /// Returns the address to which a configuration change has moved `replica`, if one has.
+    /// Returns the address to which a configuration change or a recovery has moved `replica`, if one has.
     fn get_moved_address(&self, replica: ReplicaId) -> Option<std::net::SocketAddr>;
 
     /// Returns the address of `connection`, unless it is the one that the transport has for its replica.

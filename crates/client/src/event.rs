@@ -89,6 +89,15 @@ pub enum Event {
     },
     /// The client has verified and adopted the next configuration. [`crate::LinkStore`] stores it.
     Reconfigured(Box<vumara_change::SignedLink>),
+    /// The client has adopted the epoch that a disaster recovery began. Every later answer and link is of
+    /// that epoch, whose state may lack earlier ones. [`crate::LinkStore`] stores its manifest.
+    ///
+    /// Permissions have ended, and sessions reopen. An unanswered report, request or query is sent
+    /// again. Any other unanswered command is abandoned, and may have executed.
+    Recovered {
+        /// The new epoch.
+        epoch: u32,
+    },
     /// For the first time since a connection to `replica` failed, it sent an answer that is current
     /// and matches the certified one.
     ReplicaCurrent {

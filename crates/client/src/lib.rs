@@ -22,6 +22,7 @@ mod resends;
 mod sensor;
 mod session;
 mod signed_device;
+mod stated_layout;
 mod timing;
 mod transport;
 mod voter;

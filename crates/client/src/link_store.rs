@@ -1,10 +1,13 @@
-//! Stores the links that a client has verified, so that it trusts no replaced key after a restart.
+//! Stores the links and manifests that a client has verified, so that it trusts no replaced key and no
+//! earlier epoch after a restart.
 //!
-//! Each link has its own file, which is written atomically after its predecessor. So processes that
+//! Each has its own file, which is written atomically after its predecessor. So processes that
 //! share a directory need no lock, and none can shorten the chain that another has stored.
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -13,32 +16,36 @@ use std::{collections::VecDeque, fs};
 use rustix::fs::{Access, access};
 use vumara_authority::Encoding;
 use vumara_change::SignedLink;
-use vumara_config::{ConfigError, Visibility, replace_file, sync_parent_directory};
+use vumara_config::{ConfigError, StatementFile, Visibility, replace_file, sync_parent_directory};
+use vumara_protocol::{SignedStatement, StatementError};
 
 use crate::Client;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-struct LinkFile {
-    path: PathBuf,
-    encoding: Vec<u8>,
+enum PendingWrite {
+    Link { path: PathBuf, encoding: Vec<u8> },
+    Statement(SignedStatement),
 }
 
-/// The directory of one [`Client`]'s links. Dropping it waits for the last write.
+/// The directory of one [`Client`]'s links and manifests. Dropping it waits for the last write.
 pub struct LinkStore {
     directory: PathBuf,
-    /// The last link that the directory or the cluster's files have, or that the writer was given.
+    /// How many of the client's statements the directory has, or the writer was given.
+    saved_statement_count: usize,
+    /// The last link of the client's epoch that the directory or the cluster's files have, or that the
+    /// writer was given.
     saved_number: u32,
-    /// Starts with the first new link.
-    writer: Option<(Sender<LinkFile>, JoinHandle<()>)>,
+    /// Starts with the first write.
+    writer: Option<(Sender<PendingWrite>, JoinHandle<()>)>,
 }
 
 impl LinkStore {
-    /// Gives the new `client` the links in `directory`. Fails if one is damaged, or if no further
-    /// one could be stored.
+    /// Gives the new `client` the manifests and links in `directory`. Fails if one is damaged, or if no
+    /// further one could be stored.
     pub fn open(directory: &Path, client: &mut Client) -> Result<Self, ConfigError> {
-        let mut store = Self::new(directory, client);
-        store.load_links(client)?;
+        let (store, result) = Self::load(directory, client);
+        result?;
         let existing = match directory.exists() {
             true => directory.join("."),
             false => directory.with_file_name("."),
@@ -53,12 +60,22 @@ impl LinkStore {
         Ok(store)
     }
 
-    pub(crate) fn new(directory: &Path, client: &Client) -> Self {
-        Self {
+    /// Like [`Self::open`], with the files before the first fault. Replicas send the others again,
+    /// which replaces a damaged one.
+    pub fn open_tolerantly(directory: &Path, client: &mut Client) -> Self {
+        Self::load(directory, client).0
+    }
+
+    fn load(directory: &Path, client: &mut Client) -> (Self, Result<(), ConfigError>) {
+        let result = load_statements(directory, client);
+        let mut store = Self {
             directory: directory.to_owned(),
+            saved_statement_count: client.get_statements().len(),
             saved_number: client.get_cluster().configuration_number,
             writer: None,
-        }
+        };
+        let result = result.and(store.load_links(client));
+        (store, result)
     }
 
     fn get_next_path(&self, client: &Client) -> PathBuf {
@@ -66,7 +83,7 @@ impl LinkStore {
         (self.directory).join(format!("{}-{}-{number}.link", cluster.id, cluster.epoch))
     }
 
-    pub(crate) fn load_links(&mut self, client: &mut Client) -> Result<(), ConfigError> {
+    fn load_links(&mut self, client: &mut Client) -> Result<(), ConfigError> {
         loop {
             let path = self.get_next_path(client);
             let encoding = match fs::read(&path) {
@@ -80,24 +97,74 @@ impl LinkStore {
         }
     }
 
-    /// Passes the new links of `client` to a thread, which repeats a failed write and warns of it on
-    /// stderr. Call this after each [`crate::Transport::run_once`]. It never waits for the disk.
+    /// Passes the new manifests and links of `client` to a thread, which repeats a failed write and warns
+    /// of it on stderr. Call this after each [`crate::Transport::run_once`]. It never waits for the disk.
     pub fn save_links(&mut self, client: &Client) -> io::Result<()> {
+        while let Some(signed) = client.get_statements().get(self.saved_statement_count) {
+            self.queue_write(client, PendingWrite::Statement(signed.clone()))?;
+            self.saved_statement_count += 1;
+            if signed.statement.get_manifest().is_some() {
+                self.saved_number = 0;
+            }
+        }
         while let Some(link) = client.get_signed_link(self.saved_number + 1) {
             let (path, encoding) = (self.get_next_path(client), link.encode());
-            let (sender, _) = match &mut self.writer {
-                Some(writer) => writer,
-                None => {
-                    let (sender, receiver) = mpsc::channel();
-                    let builder = thread::Builder::new().name("link-store".into());
-                    (self.writer).insert((sender, builder.spawn(move || write_files(&receiver))?))
-                }
-            };
-            (sender.send(LinkFile { path, encoding })).map_err(io::Error::other)?;
+            self.queue_write(client, PendingWrite::Link { path, encoding })?;
             self.saved_number += 1;
         }
         Ok(())
     }
+
+    fn queue_write(&mut self, client: &Client, write: PendingWrite) -> io::Result<()> {
+        let (sender, _) = match &mut self.writer {
+            Some(writer) => writer,
+            None => {
+                let (sender, receiver) = mpsc::channel();
+                let writer = Writer {
+                    directory: self.directory.clone(),
+                    stored_epoch: client.get_stored_epoch().clone(),
+                };
+                let builder = thread::Builder::new().name("link-store".into());
+                (self.writer).insert((sender, builder.spawn(move || writer.run(&receiver))?))
+            }
+        };
+        sender.send(write).map_err(io::Error::other)
+    }
+
+    /// Fails while the sensors of `client` may not report.
+    pub(crate) fn check_epoch(&self, client: &Client) -> Result<(), ConfigError> {
+        if client.is_epoch_stored() {
+            return Ok(());
+        }
+        let (epoch, stored_epoch) = (
+            client.get_cluster().epoch,
+            client.get_stored_epoch().load(Ordering::Acquire),
+        );
+        let message = format!(
+            "sensors do not report while epoch={epoch} differs from stored_epoch={stored_epoch}: \
+             make the directory writable, or install the newest cluster file"
+        );
+        Err(ConfigError::new(&self.directory, message))
+    }
+}
+
+fn load_statements(directory: &Path, client: &mut Client) -> Result<(), ConfigError> {
+    let mut result = Ok(());
+    for file in StatementFile::list_files(directory, client.get_cluster().id)? {
+        client.confirm_stored_epoch(file.epoch);
+        if !file.follows(client.get_cluster()) {
+            continue;
+        }
+        let signed = file.read_statement().or(Err(StatementError::Malformed));
+        match signed.and_then(|signed| client.adopt_statement(0, signed)) {
+            Ok(()) | Err(StatementError::NotNext { .. }) => {}
+            Err(error) => {
+                let message = format!("{error}; install the cluster's newest cluster file");
+                result = result.and(Err(ConfigError::new(&file.path, message)));
+            }
+        }
+    }
+    result
 }
 
 impl Drop for LinkStore {
@@ -109,32 +176,68 @@ impl Drop for LinkStore {
     }
 }
 
-fn write_files(receiver: &Receiver<LinkFile>) {
-    let (mut files, mut is_open, mut has_warned) = (VecDeque::new(), true, false);
-    while is_open {
-        match receiver.recv_timeout(RETRY_INTERVAL) {
-            Ok(file) => files.push_back(file),
-            Err(error) => is_open = error == RecvTimeoutError::Timeout,
-        }
-        while let Some(file) = files.front() {
-            if let Err(error) = write_file(file) {
-                if !std::mem::replace(&mut has_warned, true) {
-                    _ = writeln!(
-                        io::stderr(),
-                        "warning: a restart would trust replaced keys until this link is stored: {error}"
-                    );
+struct Writer {
+    directory: PathBuf,
+    stored_epoch: Arc<AtomicU32>,
+}
+
+impl Writer {
+    fn run(&self, receiver: &Receiver<PendingWrite>) {
+        let (mut writes, mut is_open, mut last_warning) = (VecDeque::new(), true, None);
+        while is_open {
+            match receiver.recv_timeout(RETRY_INTERVAL) {
+                // No link of an earlier epoch is read again, so none may delay a manifest.
+                Ok(PendingWrite::Statement(signed))
+                    if signed.statement.get_manifest().is_some() =>
+                {
+                    writes.retain(|write| matches!(write, PendingWrite::Statement(_)));
+                    writes.push_back(PendingWrite::Statement(signed));
                 }
-                break;
+                Ok(write) => writes.push_back(write),
+                Err(error) => is_open = error == RecvTimeoutError::Timeout,
             }
-            files.pop_front();
-            has_warned = false;
+            while let Some(write) = writes.front() {
+                if let Err(error) = self.write_file(write) {
+                    let warning = write.describe_failure();
+                    if last_warning.replace(warning) != Some(warning) {
+                        _ = writeln!(io::stderr(), "warning: {warning}: {error}");
+                    }
+                    break;
+                }
+                writes.pop_front();
+                last_warning = None;
+            }
+        }
+    }
+
+    fn write_file(&self, write: &PendingWrite) -> Result<(), ConfigError> {
+        let directory = &self.directory;
+        match write {
+            PendingWrite::Link { path, encoding } => {
+                (fs::create_dir_all(directory).and_then(|()| sync_parent_directory(directory)))
+                    .map_err(|error| ConfigError::new(path, error))?;
+                replace_file(path, Visibility::Public, |file| file.write_all(encoding))
+            }
+            PendingWrite::Statement(signed) => {
+                StatementFile::write_statement(directory, signed)?;
+                (self.stored_epoch).fetch_max(signed.statement.epoch, Ordering::Release);
+                Ok(())
+            }
         }
     }
 }
 
-fn write_file(LinkFile { path, encoding }: &LinkFile) -> Result<(), ConfigError> {
-    let directory = path.parent().expect("the path ends with a file name");
-    (fs::create_dir_all(directory).and_then(|()| sync_parent_directory(directory)))
-        .map_err(|error| ConfigError::new(path, error))?;
-    replace_file(path, Visibility::Public, |file| file.write_all(encoding))
+impl PendingWrite {
+    fn describe_failure(&self) -> &'static str {
+        match self {
+            Self::Link { .. } => "a restart would trust replaced keys until this link is stored",
+            Self::Statement(signed) if signed.statement.get_manifest().is_some() => {
+                "sensors do not report, and a restart would trust the previous epoch, until this \
+                 manifest is stored"
+            }
+            Self::Statement(_) => {
+                "a restart would trust replaced recovery keys until this file is stored"
+            }
+        }
+    }
 }

@@ -175,10 +175,24 @@ impl Sensor {
         if keys.generation != self.session.keys.generation {
             self.handle_takeover();
         }
+        self.defer_unacknowledged();
+        self.session.replace_keys(now, keys, outbox);
+    }
+
+    /// Opens a session in the adopted epoch, in which an unacknowledged observation is sent again. No
+    /// height of that epoch dates an earlier `Clear`.
+    pub(crate) fn begin_epoch(&mut self, now: Micros, outbox: &mut Outbox) {
+        self.defer_unacknowledged();
+        (self.acknowledged, self.notification_state) = (None, NotificationState::Idle);
+        (self.newest.reference_height, self.sent_height) = (0, 0);
+        self.newest.is_expired = self.newest.state == Some(SensorState::Clear);
+        self.session.begin_epoch(now, outbox);
+    }
+
+    fn defer_unacknowledged(&mut self) {
         self.defer_renewal();
         self.is_deferred |=
             (self.session.outstanding.iter()).any(|entry| entry.ticket != Ticket::OPEN);
-        self.session.replace_keys(now, keys, outbox);
     }
 
     /// Another process has replaced the stored report, possibly by an `Occupied` that is later than

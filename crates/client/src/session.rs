@@ -8,13 +8,13 @@ use smallvec::SmallVec;
 use vumara_authority::Parameters;
 use vumara_protocol::frame::SessionHint;
 use vumara_protocol::{
-    DeviceKeys, Input, InputHeader, InputKind, LayoutTag, MATCH_QUORUM, Outcome, ReplicaId,
-    ReplicaMask,
+    DeviceKeys, Input, InputHeader, InputKind, MATCH_QUORUM, Outcome, ReplicaId, ReplicaMask,
 };
 
 use crate::heights::CertifiedHeights;
 use crate::links::{Links, SessionKeys};
 use crate::resends::{Priority, ResendQueues};
+use crate::stated_layout::StatedLayout;
 use crate::timing::RESEND_TIMEOUT_US;
 use crate::voter::{NotificationTally, Tally};
 use crate::{DeviceHandle, Event, GroupId, Micros, Ticket, TrainHandle};
@@ -47,6 +47,16 @@ pub enum SessionStatus {
     LayoutMismatch,
 }
 
+/// Where the number in an open comes from.
+#[derive(Clone, Copy)]
+enum NumberSource {
+    Guess,
+    /// An answer. A delayed open of an earlier process may still raise the number by one.
+    Answer,
+    /// The client's session in the previous epoch. No delayed open reaches the new one.
+    PreviousEpoch,
+}
+
 /// The parts of a client that every device writes to.
 pub(crate) struct Outbox {
     pub(crate) links: Links,
@@ -57,7 +67,7 @@ pub(crate) struct Outbox {
     /// The trains whose repetitions wait for their rate limits, by due time.
     pub(crate) delayed_repetitions: BTreeSet<(Micros, TrainHandle)>,
     pub(crate) heights: CertifiedHeights,
-    pub(crate) layout_tag: LayoutTag,
+    pub(crate) layout: StatedLayout,
     pub(crate) parameters: Parameters,
 }
 
@@ -121,8 +131,7 @@ pub(crate) struct Session<T> {
     /// The newest input is lost once the horizon has passed this time.
     last_sent_us: Micros,
     number: u32,
-    /// The current open names a number that the cluster certified, and not a guess.
-    is_number_certified: bool,
+    number_source: NumberSource,
     /// Each replica's hint of the current number, while the open names a guess that no hint gave.
     hints: Option<Vec<(ReplicaId, u32)>>,
     sequence: u32,
@@ -160,7 +169,7 @@ impl<T: Tally> Session<T> {
             is_in_resend_queue: [false; 2],
             last_sent_us: 0,
             number: guess_session_number(handle),
-            is_number_certified: false,
+            number_source: NumberSource::Guess,
             hints: None,
             sequence: 0,
             handle,
@@ -205,9 +214,29 @@ impl<T: Tally> Session<T> {
     pub(crate) fn replace_keys(&mut self, now: Micros, keys: DeviceKeys, outbox: &mut Outbox) {
         self.keys = keys.into();
         (self.number, self.sequence) = (guess_session_number(self.handle), 0);
-        self.is_number_certified = false;
+        self.number_source = NumberSource::Guess;
         self.outstanding.clear();
         self.send_open(now, outbox);
+    }
+
+    /// Abandons every input, and opens a session in the adopted epoch. A process that another one
+    /// has fenced stays fenced.
+    pub(crate) fn begin_epoch(&mut self, now: Micros, outbox: &mut Outbox) {
+        self.keys.confirmed = ReplicaMask::default();
+        self.outstanding.clear();
+        (self.own_session, self.sequence) = (None, 0);
+        match self.status {
+            SessionStatus::Closed | SessionStatus::KeysRevoked => return,
+            SessionStatus::Open => self.number_source = NumberSource::PreviousEpoch,
+            SessionStatus::Opening | SessionStatus::LayoutMismatch => {}
+        }
+        self.send_open(now, outbox);
+    }
+
+    pub(crate) fn retry_refused_layout(&mut self, now: Micros, outbox: &mut Outbox) {
+        if self.status == SessionStatus::LayoutMismatch {
+            self.send_open(now, outbox);
+        }
     }
 
     /// Replaces the first guess by the number that 3 replicas state, which saves ordering the guess.
@@ -243,7 +272,7 @@ impl<T: Tally> Session<T> {
             sequence: 0,
             ..self.create_header(InputKind::Open, 0, outbox.nonces.next_u64())
         };
-        let input = Input::new(header, &outbox.layout_tag);
+        let input = Input::new(header, outbox.layout.get_tag(self.handle));
         self.transmit_input(now, input, Ticket::OPEN, outbox);
     }
 
@@ -441,7 +470,7 @@ impl<T: Tally> Session<T> {
             sequence: 0,
             ..self.create_header(InputKind::Open, 0, outbox.nonces.next_u64())
         };
-        let input = Input::new(header, &outbox.layout_tag);
+        let input = Input::new(header, outbox.layout.get_tag(self.handle));
         (outbox.links).send_input(now, self.group, ReplicaMask::ALL, &input, &self.keys);
         self.probes.reserve_exact(1);
         self.probes.push(Outstanding {
@@ -492,8 +521,6 @@ impl<T: Tally> Session<T> {
 
     /// Discards the votes on the input at `index` if it is an open that a later process has fenced,
     /// and returns whether it did. Such an open may have succeeded first, and stays unanswered.
-    ///
-    /// A delayed open of an earlier process raises the number by at most one.
     #[inline]
     pub(crate) fn discard_fenced_answer(
         &mut self,
@@ -502,8 +529,11 @@ impl<T: Tally> Session<T> {
         session_number: u32,
     ) -> bool {
         let is_fenced = outcome == Outcome::SessionMismatch
-            && self.is_number_certified
-            && session_number.saturating_sub(self.number) > 1;
+            && match self.number_source {
+                NumberSource::Guess => false,
+                NumberSource::Answer => session_number.saturating_sub(self.number) > 1,
+                NumberSource::PreviousEpoch => session_number > self.number,
+            };
         if is_fenced {
             let entry = &mut self.outstanding[index];
             entry.tally = T::from(&entry.input);
@@ -543,7 +573,7 @@ impl<T: Tally> Session<T> {
         budget.extra_count = budget.extra_count.saturating_add(PROBES_PER_LOST_SESSION);
         let abandoned = self.outstanding.pop();
         self.outstanding.clear();
-        (self.number, self.is_number_certified) = (session_number, true);
+        (self.number, self.number_source) = (session_number, NumberSource::Answer);
         self.send_open(now, outbox);
         abandoned
     }
@@ -576,9 +606,11 @@ impl<T: Tally> Session<T> {
                 self.status = SessionStatus::Open;
                 self.own_session = Some((self.keys.generation, session_number));
                 self.is_taken_over = false;
+                self.number_source = NumberSource::Answer;
+                outbox.layout.is_verified = true;
             }
             Outcome::SessionMismatch => {
-                (self.number, self.is_number_certified) = (session_number, true);
+                (self.number, self.number_source) = (session_number, NumberSource::Answer);
                 self.send_open(now, outbox);
             }
             Outcome::KeysRevoked => self.status = SessionStatus::KeysRevoked,

@@ -1,6 +1,6 @@
 //! One train or dispatcher: a device whose answers are signed.
 
-use vumara_authority::{CommandReply, Encoding, Request, TrainReply};
+use vumara_authority::{Command, CommandReply, Encoding, Request, TrainReply};
 use vumara_protocol::frame::AnswerFrame;
 use vumara_protocol::{
     Answer, AnswerProof, DeviceKeys, Digest, InputKind, MAX_MERKLE_PATH_LENGTH, Outcome,
@@ -191,10 +191,30 @@ impl SignedDevice {
         if !self.is_train() {
             self.deferred_payload = None;
         } else {
-            let newest = self.session.outstanding.last();
-            self.defer_unanswered_input(newest.map(|it| (it.ticket, it.input.payload().to_vec())));
+            self.defer_newest_input();
         }
         self.session.replace_keys(now, keys, outbox);
+    }
+
+    /// Ends the permission, and opens a session in the adopted epoch. An unanswered request or query is
+    /// sent again in it. Any other command is abandoned, since it may have executed.
+    pub(crate) fn begin_epoch(&mut self, now: Micros, outbox: &mut Outbox) {
+        self.permission.revoke();
+        self.certified = CertifiedAnswer::default();
+        self.fixed_date = self.fixed_date.map(CommandDate::discard_height);
+        self.defer_newest_input();
+        if !self.is_train() {
+            let is_query =
+                |payload: &Vec<u8>| Command::decode(payload).is_ok_and(|it| it.is_query());
+            self.deferred_payload = self.deferred_payload.take().filter(is_query);
+            self.command_date = None;
+        }
+        self.session.begin_epoch(now, outbox);
+    }
+
+    fn defer_newest_input(&mut self) {
+        let newest = self.session.outstanding.last();
+        self.defer_unanswered_input(newest.map(|it| (it.ticket, it.input.payload().to_vec())));
     }
 
     /// Returns when [`Self::send_deferred`] is due, if a command waits only for a height.

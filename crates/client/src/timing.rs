@@ -47,6 +47,9 @@ pub(crate) const MAX_BACKOFF_US: Micros = 1_600_000;
 /// The longest backoff from one that only ends connections, as a restarting correct replica does.
 pub(crate) const MAX_IO_BACKOFF_US: Micros = 400_000;
 
+/// The interval at which a network client without connections to an area reads one replica's Hello.
+pub(crate) const EPOCH_CHECK_INTERVAL_US: Micros = 10_000_000;
+
 /// The time between two writes of a replica to a busy gateway. At 500 batches a second it halves
 /// the packets, and adds 1 ms to the mean wait.
 pub(crate) const DEFAULT_ANSWER_INTERVAL_MS: u8 = 4;

@@ -171,11 +171,16 @@ impl ClusterConfig {
         Ok(self.number() > number)
     }
 
-    /// Adds the changes in the file at `path`, if it exists, up to one that a recovery has lost.
+    /// Adds the changes in the file at `path`, if it exists, up to one that a recovery has lost, or
+    /// that is valid only in a later epoch.
     pub fn read_changes(&mut self, path: &Path) -> Result<(), ConfigError> {
         for (number, change) in (1u32..).zip(read_published_changes(path)?) {
+            let link = &change.signed_link;
+            let is_of_later_epoch = self.recovery_keys.is_some()
+                && (link.epoch > self.epoch || link.certificate.proofs.is_empty());
             match self.add_change(change) {
                 Err(ChainError::NotInherited { .. }) => break,
+                Err(_) if is_of_later_epoch => break,
                 result => result.map_err(|error| {
                     ConfigError::new(path, format!("configuration_number={number}: {error}"))
                 })?,

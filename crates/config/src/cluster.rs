@@ -91,15 +91,26 @@ pub struct ClusterConfig {
 }
 
 impl ClusterConfig {
-    /// Reads and validates a cluster file, or the one in the directory `path`, and the changes
-    /// beside it.
+    /// Reads and validates a cluster file, or the one in the directory `path`, the manifests that
+    /// clients have stored in its link directory, and the changes beside it.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let mut config = Self::load_initial(path)?;
-        config.read_changes(&config.path.with_file_name(ClusterDirectory::CHANGES_FILE))?;
-        Ok(config)
+        config.adopt_stored_statements(&config.get_link_directory());
+        config.add_saved_changes()
     }
 
-    /// Like [`Self::load`], without the changes.
+    /// Like [`Self::load`], but stays in the file's epoch, as a replica must.
+    pub fn load_installed(path: &Path) -> Result<Self, ConfigError> {
+        Self::load_initial(path)?.add_saved_changes()
+    }
+
+    /// Adds the changes in the file beside the cluster file.
+    pub fn add_saved_changes(mut self) -> Result<Self, ConfigError> {
+        self.read_changes(&self.path.with_file_name(ClusterDirectory::CHANGES_FILE))?;
+        Ok(self)
+    }
+
+    /// Like [`Self::load_installed`], without the changes.
     pub fn load_initial(path: &Path) -> Result<Self, ConfigError> {
         let path = if path.is_dir() {
             path.join(ClusterDirectory::CLUSTER_FILE)

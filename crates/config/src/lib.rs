@@ -1,5 +1,6 @@
 //! The public cluster file and the key files. `docs/configuration.md` describes their fields.
 
+mod adoption;
 mod changes;
 mod cluster;
 mod directory;
@@ -13,6 +14,7 @@ mod prepare;
 mod provisioning;
 mod statements;
 
+pub use adoption::StatementFile;
 pub use changes::{list_differences, read_published_changes};
 pub use cluster::{ChangeHistory, ClusterConfig, ReplicaEntry};
 pub use directory::ClusterDirectory;

@@ -42,6 +42,8 @@ pub(crate) struct AreaState {
     pub(crate) part_state: PartState,
     /// Whether the newest request was obstructed or refused, so that the train may have a ticket.
     is_pending: bool,
+    /// Whether a recovery may have lost the effect of `last_request`.
+    pub(crate) is_request_lost: bool,
     is_recalled: bool,
     is_removed: bool,
     has_stop_order: bool,
@@ -97,6 +99,7 @@ impl AreaState {
     pub(crate) fn is_settled_at(&self, path: &[SegmentId]) -> bool {
         self.has_answered
             && !self.is_pending
+            && !self.is_request_lost
             && self.unanswered_since_us.is_none()
             && self.held_blocks.iter().map(|held| &held.segment).eq(path)
     }
@@ -107,9 +110,14 @@ impl AreaState {
     }
 
     pub(crate) fn record_request(&mut self, now_us: u64, request: &Request) {
-        self.last_request = Some(request.clone());
+        (self.last_request, self.is_request_lost) = (Some(request.clone()), false);
         self.unanswered_since_us.get_or_insert(now_us);
         self.drop_omitted_blocks();
+    }
+
+    /// The held blocks stay until the next reply, since the train may be braking in them.
+    pub(crate) fn record_recovery(&mut self) {
+        (self.has_answered, self.is_request_lost) = (false, self.last_request.is_some());
     }
 
     pub(crate) fn is_claiming(&self) -> bool {

@@ -133,6 +133,15 @@ impl Planner {
         self.areas[area.index()].record_stops(reply);
     }
 
+    /// Records that `area` has begun a new epoch, which may have lost grants and releases. Its reply
+    /// to the next session opening makes the planner repeat its request.
+    pub fn handle_recovery(&mut self, area: AreaId) {
+        if self.parts.iter().any(|part| part.area == area) {
+            self.end_attempt();
+        }
+        self.areas[area.index()].record_recovery();
+    }
+
     /// Returns whether the train needs its connections to `area`.
     pub fn needs_area(&self, area: AreaId) -> bool {
         !self.get_area(area).is_idle() || self.path.iter().any(|it| it.area == area)
@@ -226,7 +235,7 @@ impl Planner {
             let state = &mut self.areas[area.index()];
             let is_due = match &state.last_request {
                 _ if state.is_idle() => !request.get_path().is_empty(),
-                _ if is_renewal => true,
+                _ if is_renewal || state.is_request_lost => true,
                 None => true,
                 Some(_) if state.is_settled_at(request.get_path()) => false,
                 Some(Request::Wait { .. }) if is_new_stretch => true,

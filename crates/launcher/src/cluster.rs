@@ -87,9 +87,15 @@ fn write_addresses(directory: &ClusterDirectory, cluster: &ClusterConfig) -> Res
         ReplicaId::all().map(|replica| directory.get_replica_directory(replica));
     for parent in replica_directories.chain([directory.0.clone()]) {
         let path = parent.join(ClusterDirectory::CLUSTER_FILE);
-        if ClusterConfig::load(&path)?.initial().replicas != cluster.replicas {
+        // After a recovery, the replicas' files have a later epoch than the devices' file.
+        let mut config = ClusterConfig::load_initial(&path)?;
+        let old_entries = config.replicas.clone();
+        for (entry, source) in config.replicas.iter_mut().zip(&cluster.replicas) {
+            entry.addresses = source.addresses;
+        }
+        if config.replicas != old_entries {
             let temporary_path = path.with_extension(format!("{}.tmp", std::process::id()));
-            write_toml(&temporary_path, Visibility::Public, cluster)?;
+            write_toml(&temporary_path, Visibility::Public, &config)?;
             fs::rename(&temporary_path, &path)
                 .with_context(|| format!("cannot replace {}", path.display()))?;
         }

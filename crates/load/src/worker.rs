@@ -105,6 +105,7 @@ impl Worker {
             }
             let deadline = next_send_us.min(now + COMMAND_POLL_INTERVAL_US);
             self.transport.run_once(&mut self.network, deadline)?;
+            self.network.application.save_links()?;
         }
         let mut result = self.network.application.finish()?;
         (result.cpu_us, result.train_traffic) = (cpu_us, train_traffic);

@@ -30,7 +30,7 @@ pub struct InstallationReport {
 /// Installs `source`, a `replica-N` directory from [`crate::recover_cluster`], for the stopped replica
 /// of `config_path`. A new machine needs only a key file, and gets the default configuration.
 pub fn install_epoch(config_path: &Path, source: &Path) -> Result<InstallationReport> {
-    let cluster = ClusterConfig::load(source)?;
+    let cluster = ClusterConfig::load_installed(source)?;
     cluster.load_layout()?;
     cluster.load_genesis()?;
     let source_data = source.join(ReplicaConfig::new(ReplicaId::FIRST).data_directory);

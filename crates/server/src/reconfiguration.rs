@@ -42,7 +42,7 @@ pub(crate) fn load_cluster(
     shutdown: &Shutdown,
 ) -> Result<ClusterConfig> {
     let (replica, public_key) = (config.replica_index, keys.to_signing_key().public_key());
-    let mut cluster = ClusterConfig::load(&config.cluster_file)?;
+    let mut cluster = ClusterConfig::load_installed(&config.cluster_file)?;
     if let Err(error) = cluster.read_changes(&get_changes_file(config)) {
         tracing::warn!(%error, "continuing without the later stored links");
     }

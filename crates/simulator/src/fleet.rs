@@ -509,7 +509,9 @@ impl Fleet {
                     }
                     continue;
                 }
-                Event::ReplicaCurrent { .. } | Event::Reconfigured(_) => continue,
+                Event::ReplicaCurrent { .. } | Event::Reconfigured(_) | Event::Recovered { .. } => {
+                    continue;
+                }
             };
             let reachable =
                 ReplicaId::all().filter(|id| !world.faults.is_isolated(client_index, *id));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vumara_authority::{Command, CommandReply, Detection};
 use vumara_change::{ClusterCommand, ClusterReply, Link};
-use vumara_protocol::DeviceKeys;
+use vumara_protocol::{DeviceKeys, SignedStatement};
 
 use crate::{DeviceHandle, DispatcherHandle, Micros, Ticket, read_monotonic_us};
 
@@ -64,7 +64,8 @@ impl DispatcherClient {
     }
 
     /// Sends `command` and waits for its reply. After a timeout the command may still take effect,
-    /// and no other can be sent until [`Self::resume_command`] has returned its reply.
+    /// and no other can be sent until [`Self::resume_command`] has returned its reply. After
+    /// [`ClientError::Recovered`] there is none.
     ///
     /// While the client [is warming up](crate::Client::is_warming_up), a query that shows a block as
     /// `Unknown`, or a closure as not in force, is repeated until the sensors have had time to report.
@@ -140,6 +141,16 @@ impl DispatcherClient {
         self.driver.wait_for_reply(ticket, timeout)
     }
 
+    /// Returns the client's epoch, which rises when it adopts a recovery.
+    pub fn get_epoch(&self) -> u32 {
+        self.driver.client.get_cluster().epoch
+    }
+
+    /// Returns [`Client::get_statements`](crate::Client::get_statements).
+    pub fn get_statements(&self) -> &[SignedStatement] {
+        self.driver.client.get_statements()
+    }
+
     /// Returns the number of the newest configuration whose link the client has verified.
     pub fn get_configuration_number(&self) -> u32 {
         self.driver.client.get_cluster().configuration_number
@@ -180,7 +191,8 @@ impl DispatcherClient {
         timeout: Duration,
     ) -> Result<Certified<CommandReply>, ClientError> {
         let result = self.driver.wait_for_reply(ticket, timeout);
-        self.unanswered_ticket = result.is_err().then_some(ticket);
+        let is_pending = self.driver.client.has_pending_command(self.dispatcher);
+        self.unanswered_ticket = is_pending.then_some(ticket);
         result
     }
 }

@@ -39,10 +39,11 @@ pub struct ServiceConfig {
     pub layout_digest: [u8; 32],
     /// The replicas' device listeners.
     pub addresses: [SocketAddr; REPLICA_COUNT],
-    /// Where verified links are stored: `VUMARA_LINK_DIRECTORY`, or `links` beside the cluster file.
+    /// Where verified links and manifests are stored: `VUMARA_LINK_DIRECTORY`, or `links` beside the cluster file.
     pub link_directory: PathBuf,
     /// Whether connecting fails if `link_directory` is damaged or not writable, as it does by default.
-    /// Otherwise a client only warns when it cannot store a link.
+    /// Otherwise a client only warns when it cannot store a link, but sensors never report in an
+    /// epoch whose manifest is not stored.
     pub requires_link_directory: bool,
 }
 
@@ -53,8 +54,7 @@ impl From<&ClusterConfig> for ServiceConfig {
             parameters: config.parameters,
             layout_digest: config.layout_digest.0,
             addresses: config.get_device_addresses(),
-            link_directory: (std::env::var_os("VUMARA_LINK_DIRECTORY").filter(|it| !it.is_empty()))
-                .map_or_else(|| config.path.with_file_name("links"), PathBuf::from),
+            link_directory: config.get_link_directory(),
             requires_link_directory: true,
         }
     }
@@ -74,6 +74,15 @@ pub enum ClientError {
         /// The state of the connections, by replica index.
         replicas: Box<[ReplicaStatus; REPLICA_COUNT]>,
     },
+    /// The client has adopted a later epoch, and can send the next command.
+    #[error(
+        "a recovery has begun epoch={epoch}, so the command is abandoned and may have executed: \
+         check the state, and repeat it"
+    )]
+    Recovered {
+        /// The adopted epoch.
+        epoch: u32,
+    },
     /// The device needs keys of the cluster's current generation for it.
     #[error("the keys of device={0} are revoked, or of a generation that has not been issued")]
     KeysRevoked(DeviceId),
@@ -90,7 +99,8 @@ pub enum ClientError {
     /// Three replicas signed a decision that this version cannot read.
     #[error("the certified decision cannot be decoded: {0}")]
     Decision(#[from] DecodeError),
-    /// [`ServiceConfig::link_directory`] is damaged or not writable. Nothing was sent.
+    /// [`ServiceConfig::link_directory`] is damaged or not writable. Nothing was sent, or sensors
+    /// cannot report in the epoch that they have adopted.
     #[error(transparent)]
     LinkDirectory(#[from] ConfigError),
     /// The operating system refused a poll or a timer.
@@ -168,10 +178,7 @@ pub(crate) fn create_client(
     let link_store = if config.requires_link_directory {
         LinkStore::open(&config.link_directory, &mut client)?
     } else {
-        let mut store = LinkStore::new(&config.link_directory, &client);
-        // Replicas send the remaining links again, which replaces a damaged file.
-        _ = store.load_links(&mut client);
-        store
+        LinkStore::open_tolerantly(&config.link_directory, &mut client)
     };
     Ok((client, link_store))
 }
@@ -246,6 +253,10 @@ impl Driver {
         timeout: Duration,
     ) -> Result<AnswerCertificate, ClientError> {
         let deadline = compute_deadline(timeout);
+        if self.check_device().is_err() {
+            // A link or a manifest may reopen the session.
+            self.run_once(0)?;
+        }
         loop {
             self.check_device()?;
             self.run_once(deadline)?;
@@ -260,6 +271,13 @@ impl Driver {
                 {
                     return Ok(*certificate);
                 }
+            }
+            if let Some((_, DeviceHandle::Dispatcher(dispatcher))) = self.device
+                && expected_ticket != Ticket::OPEN
+                && !self.client.has_pending_command(dispatcher)
+            {
+                let epoch = self.client.get_cluster().epoch;
+                return Err(ClientError::Recovered { epoch });
             }
             if read_monotonic_us() >= deadline {
                 return Err(create_timeout_error(&self.client, timeout));

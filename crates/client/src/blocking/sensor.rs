@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use vumara_authority::{BlockId, SensorState};
-use vumara_protocol::{DeviceClass, DeviceId, DeviceKeys, Outcome};
+use vumara_protocol::{DeviceClass, DeviceId, DeviceKeys, DeviceRoster, Outcome};
 
 use super::renewal_delay::RenewalDelay;
 use super::report_schedule::ReportSchedule;
@@ -24,6 +24,8 @@ const ROSTER_TIMEOUT: Duration = Duration::from_secs(10);
 /// provided that the application keeps calling [`Self::run_for`].
 pub struct SensorClient {
     driver: Driver,
+    /// Has every sensor of `handles`. The client's roster can shrink in a recovery.
+    roster: DeviceRoster,
     handles: BTreeMap<DeviceId, SensorHandle>,
     schedule: ReportSchedule,
     /// The sensors with a change of state, or any state other than `Clear`, that has neither
@@ -51,12 +53,14 @@ impl SensorClient {
         keys: impl IntoIterator<Item = DeviceKeys>,
     ) -> Result<Self, ClientError> {
         let mut driver = Driver::new(config, &config.layout_digest)?;
+        driver.client.confirm_layout();
         let mut handles = BTreeMap::new();
         for keys in keys {
             driver.wait_for_roster(keys.device, ROSTER_TIMEOUT)?;
             handles.insert(keys.device, driver.client.add_sensor(driver.group, keys)?);
         }
         Ok(Self {
+            roster: driver.client.get_cluster().roster,
             driver,
             handles,
             schedule: ReportSchedule::default(),
@@ -67,6 +71,11 @@ impl SensorClient {
             is_layout_accepted: false,
             renewal_delay: RenewalDelay::default(),
         })
+    }
+
+    /// Returns the client's epoch, which rises when it adopts a recovery.
+    pub fn get_epoch(&self) -> u32 {
+        self.driver.client.get_cluster().epoch
     }
 
     fn get_report_interval_us(&self) -> Micros {
@@ -81,7 +90,7 @@ impl SensorClient {
     pub fn set_state(&mut self, block: BlockId, state: SensorState) -> Result<(), ClientError> {
         let (now, interval_us) = (read_monotonic_us(), self.get_report_interval_us());
         let client = &mut self.driver.client;
-        let device = (client.get_cluster().roster).get_device_id(DeviceClass::Sensor(block.0));
+        let device = self.roster.get_device_id(DeviceClass::Sensor(block.0));
         let (&device, &sensor) = (device.and_then(|device| self.handles.get_key_value(&device)))
             .ok_or(ClientError::UnknownBlock(block))?;
         let is_changed = self.reopened.remove(&sensor)
@@ -147,6 +156,7 @@ impl SensorClient {
                     let interval_us = self.get_report_interval_us();
                     (self.renewal_delay).record_timeout(started_us, now, interval_us);
                 }
+                self.driver.link_store.check_epoch(&self.driver.client)?;
                 return Err(create_timeout_error(&self.driver.client, timeout));
             }
             has_sent |= self.send_renewals(&mut renewed);

@@ -74,6 +74,12 @@ impl TrainClient {
         Ok((self.driver.client).replace_keys(read_monotonic_us(), device, keys)?)
     }
 
+    /// Returns the client's epoch, which rises when it adopts a recovery. The train may then hold other
+    /// blocks than before: see [`Self::get_reply`].
+    pub fn get_epoch(&self) -> u32 {
+        self.driver.client.get_cluster().epoch
+    }
+
     /// Returns [`Client::get_link`](crate::Client::get_link).
     pub fn get_link(&self) -> Option<&Link> {
         self.driver.client.get_link()

@@ -9,7 +9,7 @@ use crate::{DeviceHandle, GroupId, Micros, Ticket, TrainHandle};
 
 impl Client {
     pub(crate) fn has_device(&self, device: DeviceId) -> bool {
-        self.indexes.get_index(device).is_some()
+        self.handles.find_handle(device).is_some()
     }
 
     /// Starts the lifetime of the requests that follow from one that the application makes at `now`.
@@ -26,6 +26,9 @@ impl Client {
         request: &Request,
     ) -> Ticket {
         self.height_probed_us = now;
+        if self.cluster.recovery_keys.is_some() {
+            self.outbox.links.start_epoch_checks(now);
+        }
         let train = &mut self.trains[train.0 as usize];
         train.is_in_network = true;
         train.send_request(now, request, request.encode(), &mut self.outbox)

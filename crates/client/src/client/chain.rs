@@ -18,9 +18,12 @@ impl Client {
     }
 
     /// Returns the newest link that the client has received. Its `layout_digest` tells a train
-    /// whether it needs another layout.
+    /// whether it needs another layout. In a recovered epoch it is `None` until the client has the
+    /// inherited links.
     pub fn get_link(&self) -> Option<&Link> {
-        self.link.as_ref()
+        let inheritance = self.cluster.inheritance.as_ref();
+        let inherited_count = inheritance.map_or(0, |it| it.link_digests.len());
+        (self.link.as_ref()).filter(|link| link.amendment.number as usize >= inherited_count)
     }
 
     /// Returns the link to configuration `number`, if the client has adopted it.
@@ -75,6 +78,16 @@ impl Client {
             moved = Some(replica.index);
         }
         (self.outbox.links).close_moved_connections(now, link.amendment.number, moved);
+        if self
+            .outbox
+            .layout
+            .has_digest(&link.amendment.layout_digest.0)
+        {
+            // A recovery may have lost the change to this layout, which has now been repeated.
+            for device in self.trains.iter_mut().chain(&mut self.dispatchers) {
+                device.session.retry_refused_layout(now, &mut self.outbox);
+            }
+        }
         self.signed_links.push(signed_link.clone());
         self.link = Some(link);
         (self.outbox.events).push_back(Event::Reconfigured(signed_link.into()));

@@ -58,9 +58,6 @@ impl Client {
     }
 
     pub(super) fn find_device(&self, id: DeviceId) -> Option<DeviceHandle> {
-        match self.find_sensor(id) {
-            Some(index) => Some(self.sensors[index].session.handle),
-            None => Some(self.find_signed_device(id).ok()??.session.handle),
-        }
+        self.handles.find_handle(id)
     }
 }

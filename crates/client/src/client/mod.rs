@@ -13,7 +13,7 @@ use vumara_change::{ClusterCommand, Link, SignedLink};
 use vumara_protocol::prefetch::prefetch_item;
 use vumara_protocol::{
     Cluster, DeviceClass, DeviceId, DeviceKeys, InputKind, REPLICA_COUNT, ReplicaMask,
-    get_layout_tag,
+    SignedStatement,
 };
 
 use crate::command_date::CommandDate;
@@ -23,6 +23,7 @@ use crate::links::Links;
 use crate::sensor::{self, Sensor};
 use crate::session::{Outbox, ProbeBudget};
 use crate::signed_device::SignedDevice;
+use crate::stated_layout::StatedLayout;
 use crate::voter::SignatureChecker;
 use crate::{
     DeviceHandle, DispatcherHandle, Event, GroupId, Micros, ReplicaStatus, SensorHandle,
@@ -65,6 +66,7 @@ macro_rules! with_session {
 // Declared after the macro, which it uses.
 mod areas;
 mod chain;
+mod epochs;
 mod groups;
 mod keys;
 mod notifications;
@@ -77,16 +79,17 @@ mod traffic;
 /// Equal seeds and calls give equal outputs. Methods panic on a handle or group of another client.
 pub struct Client {
     cluster: Arc<Cluster>,
+    /// The adopted statements of the recovery keys, oldest first.
+    statements: Vec<SignedStatement>,
     link: Option<Link>,
     /// The adopted links, oldest first.
     signed_links: Vec<SignedLink>,
-    /// The device addresses that links have set.
+    /// The device addresses that a manifest or links have set.
     moved_addresses: [Option<SocketAddr>; REPLICA_COUNT],
     sensors: Vec<Sensor>,
     trains: Vec<SignedDevice>,
     dispatchers: Vec<SignedDevice>,
-    /// Each device's index within its class.
-    indexes: DeviceTable,
+    handles: DeviceTable,
     group_members: Vec<Vec<DeviceHandle>>,
     checker: SignatureChecker,
     outbox: Outbox,
@@ -110,13 +113,14 @@ impl Client {
         Self {
             checker: SignatureChecker::new(cluster.clone()),
             cluster,
+            statements: Vec::new(),
             link: None,
             signed_links: Vec::new(),
             moved_addresses: [None; REPLICA_COUNT],
             sensors: Vec::new(),
             trains: Vec::new(),
             dispatchers: Vec::new(),
-            indexes: DeviceTable::default(),
+            handles: DeviceTable::default(),
             group_members: Vec::new(),
             outbox: Outbox {
                 links,
@@ -126,7 +130,7 @@ impl Client {
                 probe_budget: ProbeBudget::default(),
                 delayed_repetitions: Default::default(),
                 heights: CertifiedHeights::new(parameters),
-                layout_tag: get_layout_tag(layout_digest),
+                layout: StatedLayout::new(layout_digest),
                 parameters: *parameters,
             },
             next_resend_sweep_us: 0,
@@ -225,19 +229,19 @@ impl Client {
         handle: DeviceHandle,
     ) -> Result<(), UsageError> {
         use {DeviceClass as Class, DeviceHandle as Handle};
-        let index = match (handle, self.cluster.roster.classify_device(device)) {
-            (Handle::Sensor(SensorHandle(index)), Some(Class::Sensor(_)))
-            | (Handle::Train(TrainHandle(index)), Some(Class::Train(_)))
-            | (Handle::Dispatcher(DispatcherHandle(index)), Some(Class::Dispatcher(_))) => index,
+        match (handle, self.cluster.roster.classify_device(device)) {
+            (Handle::Sensor(_), Some(Class::Sensor(_)))
+            | (Handle::Train(_), Some(Class::Train(_)))
+            | (Handle::Dispatcher(_), Some(Class::Dispatcher(_))) => {}
             (Handle::Sensor(_), _) => return Err(UsageError::WrongClass(device, "sensor")),
             (Handle::Train(_), _) => return Err(UsageError::WrongClass(device, "train")),
             (Handle::Dispatcher(_), _) => return Err(UsageError::WrongClass(device, "dispatcher")),
-        };
-        if self.indexes.get_index(device).is_some() {
+        }
+        if self.has_device(device) {
             return Err(UsageError::DuplicateDevice(device));
         }
         self.group_members[group.0 as usize].push(handle);
-        self.indexes.insert_index(device, index);
+        self.handles.insert_handle(device, handle);
         Ok(())
     }
 
@@ -290,6 +294,11 @@ impl Client {
     /// Returns whether `device` has sent an input that has no certified answer yet.
     pub fn has_outstanding_input(&self, device: DeviceHandle) -> bool {
         !with_session!(self, device, outstanding.is_empty())
+    }
+
+    /// Returns whether `dispatcher` has a command that is neither answered nor abandoned.
+    pub fn has_pending_command(&self, dispatcher: DispatcherHandle) -> bool {
+        self.dispatchers[dispatcher.0 as usize].is_busy()
     }
 
     /// Returns whether the client has had answers for too short a time to prove the report of every

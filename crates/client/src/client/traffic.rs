@@ -19,8 +19,10 @@ type AcknowledgementRun = ArrayVec<ReceivedAcknowledgement, TAG_BATCH_LENGTH>;
 impl Client {
     #[inline]
     pub(super) fn find_sensor(&self, device: DeviceId) -> Option<usize> {
-        let class = self.cluster.roster.classify_device(device);
-        (self.indexes.get_index(device)).filter(|_| matches!(class, Some(DeviceClass::Sensor(_))))
+        match self.find_device(device)? {
+            DeviceHandle::Sensor(sensor) => Some(sensor.0 as usize),
+            _ => None,
+        }
     }
 
     /// Returns `Ok(None)` for a train or a dispatcher that is not in this client.
@@ -28,12 +30,14 @@ impl Client {
         &self,
         device: DeviceId,
     ) -> Result<Option<&SignedDevice>, ConnectionError> {
-        let devices = match self.cluster.roster.classify_device(device) {
-            Some(DeviceClass::Train(_)) => &self.trains,
-            Some(DeviceClass::Dispatcher(_)) => &self.dispatchers,
-            _ => return Err(ConnectionError::UnexpectedFrame),
-        };
-        Ok(self.indexes.get_index(device).map(|index| &devices[index]))
+        match self.find_device(device) {
+            Some(DeviceHandle::Train(it)) => Ok(Some(&self.trains[it.0 as usize])),
+            Some(DeviceHandle::Dispatcher(it)) => Ok(Some(&self.dispatchers[it.0 as usize])),
+            _ => match self.cluster.roster.classify_device(device) {
+                Some(DeviceClass::Train(_) | DeviceClass::Dispatcher(_)) => Ok(None),
+                _ => Err(ConnectionError::UnexpectedFrame),
+            },
+        }
     }
 
     pub(super) fn handle_answer(
@@ -115,7 +119,9 @@ impl Client {
             let links = &mut self.outbox.links;
             match frame {
                 ReplicaFrame::Hello(hello) if !is_ready => {
-                    self.handle_hello(now, connection, hello)?;
+                    if !self.handle_hello(now, connection, hello)? {
+                        return self.handle_statement_frames(now, connection, bytes);
+                    }
                     is_ready = true;
                 }
                 _ if !is_ready => return Err(ConnectionError::UnexpectedFrame),
@@ -124,6 +130,14 @@ impl Client {
                     // The link may replace the key under which these were admitted.
                     self.handle_acknowledgements(now, replica, &mut run);
                     self.handle_link(now, connection, &frame)?
+                }
+                ReplicaFrame::RecoveryPart(part) => {
+                    self.handle_acknowledgements(now, replica, &mut run);
+                    let epoch = self.cluster.epoch;
+                    self.handle_recovery_part(now, connection, &part)?;
+                    if self.cluster.epoch != epoch {
+                        return Ok(Vec::new());
+                    }
                 }
                 ReplicaFrame::KeyResponse(frame) => {
                     self.handle_key_response(now, connection, &frame)?
@@ -236,12 +250,16 @@ impl Client {
         run.clear();
     }
 
+    /// Returns whether the connection takes inputs.
     fn handle_hello(
         &mut self,
         now: Micros,
         connection: ConnectionId,
         hello: Hello,
-    ) -> Result<(), ConnectionError> {
+    ) -> Result<bool, ConnectionError> {
+        if self.await_later_epoch(connection, &hello) {
+            return Ok(false);
+        }
         let Hello {
             version,
             cluster_id,
@@ -263,11 +281,16 @@ impl Client {
                 version,
             });
         }
-        self.outbox
-            .links
-            .complete_handshake(now, connection, challenge);
+        let links = &mut self.outbox.links;
+        if links.is_suspended(connection.group) {
+            // The connection only had to show the epoch.
+            links.suspend_group(connection.group);
+            return Ok(false);
+        }
+        links.complete_handshake(now, connection, challenge);
+        self.request_statement(connection);
         self.resend_on_connection(now, connection, &Priority::ALL);
-        Ok(())
+        Ok(true)
     }
 }
 
@@ -306,8 +329,12 @@ impl Endpoint for Client {
             buffer.extend_from_slice(bytes);
             &buffer
         };
-        let result = (self.handle_frames(now, connection, state.is_ready, bytes))
-            .and_then(|partial_frame| self.outbox.links.end_read(connection, partial_frame));
+        let result = match self.outbox.links.find_announced_epoch(connection) {
+            Some(_) => self.handle_statement_frames(now, connection, bytes),
+            None => self.handle_frames(now, connection, state.is_ready, bytes),
+        };
+        let result =
+            result.and_then(|partial_frame| self.outbox.links.end_read(connection, partial_frame));
         if let Err(error) = result {
             self.handle_disconnect(now, connection, error);
         } else if state.is_resumed {

@@ -7,7 +7,7 @@ use std::ops::Deref;
 
 use vumara_protocol::frame::{KeyName, KeyRequestFrame, MAX_REQUESTED_KEY_COUNT, SignedSecretId};
 use vumara_protocol::{
-    Cluster, DeviceKeys, KeyEntry, REPLICA_COUNT, ReplicaId, ReplicaMask, SecretId,
+    Cluster, DeviceKeys, KeyEntry, MacKey, REPLICA_COUNT, ReplicaId, ReplicaMask, SecretId,
     SignatureDomain, SignedMessage,
 };
 
@@ -19,12 +19,17 @@ pub(crate) struct SessionKeys {
     keys: DeviceKeys,
     /// The replicas that have supplied the key under their newest public key.
     pub(crate) confirmed: ReplicaMask,
+    /// The file's keys, once one of them is replaced.
+    initial_keys: Option<Box<[MacKey; REPLICA_COUNT]>>,
 }
 
 impl From<DeviceKeys> for SessionKeys {
     fn from(keys: DeviceKeys) -> Self {
-        let confirmed = ReplicaMask::default();
-        Self { keys, confirmed }
+        Self {
+            keys,
+            confirmed: ReplicaMask::default(),
+            initial_keys: None,
+        }
     }
 }
 
@@ -45,8 +50,16 @@ impl SessionKeys {
         secret_id: &SecretId,
         entry: &KeyEntry,
     ) -> bool {
-        let is_supplied =
-            *secret_id == SecretId::INITIAL || self.keys.unwrap_key(replica, secret_id, entry);
+        let is_supplied = if *secret_id == SecretId::INITIAL {
+            let key = self.initial_keys.as_deref().unwrap_or(&self.keys.keys)[replica.index()];
+            self.keys.keys[replica.index()] = key;
+            // The replica derives another key for a device whose change a recovery has lost. Its
+            // tags would end the connections that it shares.
+            KeyEntry::new(&key, None).check_value == entry.check_value
+        } else {
+            (self.initial_keys).get_or_insert_with(|| Box::new(self.keys.keys));
+            self.keys.unwrap_key(replica, secret_id, entry)
+        };
         if is_supplied {
             self.confirmed.insert(replica);
         }

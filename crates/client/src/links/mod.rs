@@ -4,6 +4,7 @@
 //! and the connection that it suspects. The first that delivers a byte is kept.
 
 mod dialer;
+mod epochs;
 mod flow;
 mod keys;
 mod receipts;
@@ -13,10 +14,13 @@ mod stream;
 mod suspension;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 
 use vumara_protocol::{Challenge, Cluster, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
 use self::dialer::Dialer;
+use self::epochs::Assembly;
 use self::flow::Stalls;
 use self::keys::KeyRequests;
 pub(crate) use self::keys::SessionKeys;
@@ -37,6 +41,8 @@ const MAX_ATTEMPT_RANK: u32 = 4;
 const ACCEPTED_RANK: u32 = MAX_ATTEMPT_RANK + 1;
 /// The longest frame that a replica can send.
 const MAX_GROUP_FRAME_BYTES: usize = 2 + u16::MAX as usize;
+/// The longest frame that a connection without devices can receive: a part of a statement.
+const MAX_PUBLIC_FRAME_BYTES: usize = 11 + vumara_protocol::frame::RECOVERY_PART_BYTES;
 
 type LinkId = (GroupId, ReplicaId);
 
@@ -121,6 +127,11 @@ pub(crate) struct Links {
     pub(crate) monitor: Monitor,
     nonce_source: NonceSource,
     key_requests: KeyRequests,
+    epoch: u32,
+    /// The epoch in which the client would restart. The thread that stores a manifest raises it.
+    pub(crate) stored_epoch: Arc<AtomicU32>,
+    next_epoch_check: Option<(Micros, ReplicaId)>,
+    assemblies: [Option<Assembly>; REPLICA_COUNT],
     /// The links whose connection has ended or whose votes have expired,
     /// until the client has discarded their votes.
     pub(crate) lost_connections: Vec<LinkId>,
@@ -156,6 +167,8 @@ impl Links {
         let rekeyed = ReplicaId::all().filter(is_rekeyed).collect();
         Self {
             key_requests: KeyRequests::new(cluster, rekeyed),
+            epoch: cluster.epoch,
+            stored_epoch: Arc::new(cluster.epoch.into()),
             nonce_source: NonceSource {
                 secret: nonce_seed,
                 rekeyed,
@@ -171,7 +184,7 @@ impl Links {
                 .answer_interval_ms
                 .unwrap_or(DEFAULT_ANSWER_INTERVAL_MS),
             output_limit_bytes: BASE_OUTPUT_LIMIT_BYTES,
-            max_frame_bytes: vumara_protocol::frame::MAX_LINK_FRAME_BYTES,
+            max_frame_bytes: MAX_PUBLIC_FRAME_BYTES,
             ..Group::default()
         });
         for replica in replicas.iter() {
@@ -280,10 +293,11 @@ impl Links {
         connection: ConnectionId,
         partial_frame: Vec<u8>,
     ) -> Result<(), ConnectionError> {
-        if partial_frame.len() > self.groups[connection.group.0 as usize].max_frame_bytes {
-            return Err(ConnectionError::UnexpectedFrame);
-        }
+        let max_frame_bytes = self.groups[connection.group.0 as usize].max_frame_bytes;
         if let Some(stream) = self.find_stream(connection) {
+            if partial_frame.len() > max_frame_bytes {
+                return Err(ConnectionError::UnexpectedFrame);
+            }
             stream.partial_frame = partial_frame;
         }
         Ok(())
@@ -477,6 +491,7 @@ impl Links {
     }
 
     fn schedule_attempt(&mut self, (group, replica): LinkId, due_us: Option<Micros>) {
+        let due_us = due_us.filter(|_| !self.is_suspended(group));
         let entry = &mut self.groups[group.0 as usize].links[replica.index()].due_us;
         self.dialers[replica.index()].schedule_group(group, entry, due_us);
     }
@@ -516,11 +531,13 @@ impl Links {
     pub(crate) fn next_deadline(&self) -> Option<Micros> {
         let sweep = (!self.watched.is_empty()).then_some(self.next_sweep_us);
         let attempts = self.dialers.iter().filter_map(Dialer::next_deadline);
-        attempts.chain(sweep).min()
+        let epoch_check = self.next_epoch_check.map(|check| check.0);
+        attempts.chain(sweep).chain(epoch_check).min()
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Micros) {
         self.stalls.record_poll(now);
+        self.check_epoch(now);
         if now >= self.next_sweep_us {
             // After a stall of this thread, responses may be unread and requests unwritten. So one
             // sweep is skipped.
@@ -563,6 +580,16 @@ impl Links {
         let connection = create_id(id, stream.attempt);
         if stream.closes_at_us.is_some_and(|end_us| now >= end_us) {
             self.replace_connection(now, connection, ConnectionError::Moved);
+            return true;
+        }
+        if let Some(epoch) = stream.announced_epoch {
+            let timeout_us = match stream.is_transferring() {
+                true => TRANSFER_TIMEOUT_US,
+                false => close_timeout_us,
+            };
+            if now >= stream.last_part_us.unwrap_or(stream.opened_us) + timeout_us {
+                self.replace_connection(now, connection, ConnectionError::UnprovenEpoch { epoch });
+            }
             return true;
         }
         stream.flow.update_backlog(now, self.stalls);

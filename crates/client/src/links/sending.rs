@@ -2,7 +2,7 @@
 
 use arrayvec::ArrayVec;
 use vumara_protocol::frame::{Grouping, InputGroup, Subscription, compute_input_tags};
-use vumara_protocol::{Input, MacTag, REPLICA_COUNT, ReplicaMask};
+use vumara_protocol::{Input, InputKind, MacTag, REPLICA_COUNT, ReplicaMask};
 
 use super::stream::{Liveness, MAX_SHORT_BYTES};
 use super::{Links, SessionKeys, watch_link};
@@ -21,7 +21,8 @@ pub(super) struct StagedInputs {
 }
 
 impl Links {
-    /// Queues `input` on each usable connection of `group` to one of `replicas`.
+    /// Queues `input` on each usable connection of `group` to one of `replicas`. A report waits
+    /// for a resend until the epoch is stored.
     #[inline]
     pub(crate) fn send_input(
         &mut self,
@@ -31,6 +32,9 @@ impl Links {
         input: &Input,
         keys: &SessionKeys,
     ) {
+        if input.header.kind == InputKind::Report && !self.is_epoch_stored() {
+            return;
+        }
         let group = &mut self.groups[group_id.0 as usize];
         let is_sheddable = input.header.is_unchanged_report();
         let is_long = input.payload().len() > MAX_SHORT_BYTES;

@@ -36,6 +36,10 @@ pub(super) struct Stream {
     pub(super) usable_since_us: Micros,
     /// `None` until the replica's first frame is complete.
     pub(super) challenge: Option<Challenge>,
+    /// Present instead of `challenge` if that frame has a later epoch.
+    pub(super) announced_epoch: Option<u32>,
+    /// When the last part of a statement arrived.
+    pub(super) last_part_us: Option<Micros>,
     pub(super) liveness: Liveness,
     pub(super) output: Vec<u8>,
     /// The length of the prefix of `output` that has been written.
@@ -73,6 +77,8 @@ impl Stream {
             opened_us: now,
             usable_since_us: now,
             challenge: None,
+            announced_epoch: None,
+            last_part_us: None,
             liveness: Liveness::Confirmed,
             output: Vec::new(),
             written_byte_count: 0,

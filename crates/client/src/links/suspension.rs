@@ -26,6 +26,8 @@ impl Links {
     }
 
     pub(crate) fn resume_group(&mut self, group: GroupId) {
+        // This ends a check of the epoch.
+        self.suspend_group(group);
         self.groups[group.0 as usize].is_suspended = false;
         for replica in ReplicaId::all() {
             self.schedule_attempt((group, replica), Some(0));

@@ -252,6 +252,11 @@ impl NetworkTrainClient {
         (self.client).replace_keys(read_monotonic_us(), self.train, area, keys)
     }
 
+    /// Returns the epoch of `area`, which rises when the client adopts a recovery.
+    pub fn get_epoch(&self, area: AreaId) -> u32 {
+        self.client.get_area_client(area).get_cluster().epoch
+    }
+
     /// Returns [`crate::Client::get_link`] for `area`.
     pub fn get_link(&self, area: AreaId) -> Option<&Link> {
         self.client.get_area_client(area).get_link()

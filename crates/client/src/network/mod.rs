@@ -379,6 +379,12 @@ impl NetworkClient {
                     };
                     train.send_requests(now, requests, &mut self.areas);
                 }
+                (Event::Recovered { .. }, _) => {
+                    for train in &mut self.trains {
+                        train.planner.handle_recovery(area);
+                        train.update_connections(&mut self.areas);
+                    }
+                }
                 (Event::Reconfigured(_), _) => {
                     for train in (0..self.trains.len() as u32).map(NetworkTrainHandle) {
                         if let AreaSession::Unlisted(keys) =
@@ -386,6 +392,8 @@ impl NetworkClient {
                         {
                             self.open_session(now, train, area, DeviceKeys::clone(keys));
                         }
+                        // The link may have reopened a session whose layout was refused.
+                        self.trains[train.0 as usize].update_connections(&mut self.areas);
                     }
                 }
                 _ => {}

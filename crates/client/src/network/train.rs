@@ -80,7 +80,9 @@ impl NetworkTrain {
                     match client.get_session_status(DeviceHandle::Train(handle)) {
                         SessionStatus::Closed | SessionStatus::Opening => true,
                         SessionStatus::Open => !self.has_requested || self.planner.needs_area(area),
-                        SessionStatus::KeysRevoked | SessionStatus::LayoutMismatch => false,
+                        // The repetition of a change that a recovery has lost reopens the session.
+                        SessionStatus::LayoutMismatch => client.get_cluster().epoch > 0,
+                        SessionStatus::KeysRevoked => false,
                     }
                 }
             };

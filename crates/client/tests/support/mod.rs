@@ -16,7 +16,7 @@ use vumara_client::{
 };
 use vumara_protocol::frame::{
     Acknowledgement, DeviceFrame, Hello, KeyName, KeyResponseFrame, NonceFrame, PROTOCOL_VERSION,
-    Receipt, Sealer, SignedSecretId, write_answer_frame,
+    Receipt, RecoveryPart, RecoveryRequest, Sealer, SignedSecretId, write_answer_frame,
 };
 use vumara_protocol::*;
 
@@ -91,6 +91,11 @@ pub struct MockCluster {
     pub key_requests: [Vec<Vec<KeyName>>; REPLICA_COUNT],
     /// Whether replicas answer requests for keys by themselves, under [`get_new_key`].
     pub serves_keys: bool,
+    /// The epoch in each replica's Hello.
+    pub hello_epochs: [u32; REPLICA_COUNT],
+    /// What each replica responds to a request for a statement, whatever the request names.
+    pub statements: [Option<SignedStatement>; REPLICA_COUNT],
+    pub recovery_requests: [Vec<RecoveryRequest>; REPLICA_COUNT],
     verification_count: Arc<AtomicUsize>,
 }
 
@@ -107,6 +112,18 @@ pub fn get_new_key(index: usize) -> SigningKey {
     SigningKey::from_seed([100 + index as u8; 32])
 }
 
+pub fn get_recovery_key(key_set: u32, index: usize) -> SigningKey {
+    SigningKey::from_seed([200 + 3 * key_set as u8 + index as u8; 32])
+}
+
+pub fn get_recovery_keys(key_set: u32) -> RecoveryKeys {
+    let public_keys = std::array::from_fn(|index| get_recovery_key(key_set, index).public_key());
+    RecoveryKeys {
+        key_set,
+        public_keys,
+    }
+}
+
 pub fn get_initial_secret(index: usize) -> MasterSecret {
     MasterSecret(MacKey([index as u8; 16]))
 }
@@ -121,12 +138,16 @@ fn get_challenge(connection: ConnectionId) -> Challenge {
 }
 
 pub fn encode_hello(cluster_id: ClusterId, connection: ConnectionId) -> Vec<u8> {
+    encode_hello_of_epoch(cluster_id, EPOCH, connection)
+}
+
+fn encode_hello_of_epoch(cluster_id: ClusterId, epoch: u32, connection: ConnectionId) -> Vec<u8> {
     let (replica, challenge) = (connection.replica, get_challenge(connection));
     let mut bytes = Vec::new();
     Hello {
         version: PROTOCOL_VERSION,
         cluster_id,
-        epoch: EPOCH,
+        epoch,
         replica,
         challenge,
     }
@@ -213,7 +234,7 @@ impl MockCluster {
             id: ClusterId([9; 16]),
             epoch: EPOCH,
             inheritance: None,
-            recovery_keys: None,
+            recovery_keys: Some(get_recovery_keys(0)),
             configuration_number: 0,
             roster,
             genesis: SnapshotImage::new(BatchId::default(), vec![0]).checkpoint,
@@ -245,6 +266,9 @@ impl MockCluster {
             master_secrets: std::array::from_fn(get_initial_secret),
             key_requests: Default::default(),
             serves_keys: true,
+            hello_epochs: [EPOCH; REPLICA_COUNT],
+            statements: Default::default(),
+            recovery_requests: Default::default(),
             verification_count,
         };
         mock.run_for(0);
@@ -303,7 +327,7 @@ impl MockCluster {
                 self.client.handle_bytes(
                     self.now,
                     connection,
-                    &encode_hello(self.cluster.id, connection),
+                    &encode_hello_of_epoch(self.cluster.id, self.hello_epochs[index], connection),
                 );
             }
         }
@@ -367,6 +391,16 @@ impl MockCluster {
                 DeviceFrame::Subscribe(subscription) => {
                     assert!(self.nonces.contains_key(&connection));
                     self.subscription_counts[index] += usize::from(subscription.has_notifications);
+                }
+                DeviceFrame::RecoveryRequest(request) => {
+                    self.recovery_requests[index].push(request);
+                    let encoding = self.statements[index].as_ref().map(SignedStatement::encode);
+                    let encoding = encoding.unwrap_or_default();
+                    if let Some(part) = RecoveryPart::from_statement(&encoding, request.offset) {
+                        let mut frame = Vec::new();
+                        part.write_frame(&mut frame);
+                        self.client.handle_bytes(self.now, connection, &frame);
+                    }
                 }
                 DeviceFrame::LinkRequest { .. } => self.link_request_counts[index] += 1,
                 DeviceFrame::Nonce(frame) => {
@@ -475,7 +509,10 @@ impl MockCluster {
         let message = self
             .cluster
             .encode_message(SignatureDomain::AnswerRoot, &root);
-        get_signing_key(index).sign_message(&message)
+        match self.cluster.epoch {
+            EPOCH => get_signing_key(index).sign_message(&message),
+            _ => get_new_key(index).sign_message(&message),
+        }
     }
 
     /// Returns the frame of `answer`, signed by replica `index` under the root that `path` gives.
@@ -508,7 +545,7 @@ impl MockCluster {
             let key =
                 self.master_secrets[index].derive_key(input.header.device, input.header.generation);
             let mut bytes = Vec::new();
-            contents.write_frame(&mut bytes, &key, EPOCH, &input.header);
+            contents.write_frame(&mut bytes, &key, self.cluster.epoch, &input.header);
             self.send_bytes(index, &bytes);
         }
     }

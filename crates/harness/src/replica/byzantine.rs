@@ -86,7 +86,7 @@ fn load_keys(config_file: &Path) -> Result<(Identity, MasterSecret)> {
     let config = ReplicaConfig::load(config_file)?.resolve_paths(config_file);
     let keys = ReplicaKeys::load(&config.key_file)?;
     let identity = Identity {
-        cluster: ClusterConfig::load(&config.cluster_file)?.to_cluster(),
+        cluster: ClusterConfig::load_installed(&config.cluster_file)?.to_cluster(),
         replica: config.replica_index,
         signer: Arc::new(keys.to_signing_key()),
     };

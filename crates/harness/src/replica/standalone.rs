@@ -29,7 +29,7 @@ pub fn run_standalone(arguments: StandaloneArguments) -> Result<()> {
     let start = Instant::now();
     let scenario = Scenario::load_for_cluster(&arguments.scenario)?;
     let config = ReplicaConfig::load(&arguments.config)?.resolve_paths(&arguments.config);
-    let cluster = ClusterConfig::load(&config.cluster_file)?;
+    let cluster = ClusterConfig::load_installed(&config.cluster_file)?;
     let mut occurrences = expand_faults(&scenario, &cluster.replicas);
     let replica_index = config.replica_index;
     let plan = ReplicaPlan::new(

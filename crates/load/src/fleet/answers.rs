@@ -136,7 +136,7 @@ impl Fleet {
                     .push(catch_up);
             }
             Event::ObservationRequested { sensor } => _ = self.send_report(now, sensor, now),
-            Event::ReplicaCurrent { .. } | Event::Reconfigured(_) => {}
+            Event::ReplicaCurrent { .. } | Event::Reconfigured(_) | Event::Recovered { .. } => {}
         }
     }
 

@@ -138,6 +138,7 @@ impl Fleet {
         let (config, cluster) = (&setup.config, &setup.clusters[0]);
         let roster = cluster.roster;
         let mut client = Clients::new(&setup);
+        let link_stores = client.open_link_stores(&setup);
         let mut random = ChaCha8Rng::seed_from_u64(config.seed);
         random.set_stream(region_index as u64);
         let derive_keys = |device| setup.keys[0].derive_keys(DeviceId(device), 0);
@@ -254,6 +255,7 @@ impl Fleet {
             stops: StopTracker::new(),
             stop_alls: StopAllTracker::new(trains.len()),
             client,
+            link_stores,
             region,
             sensors,
             block_sensors,

@@ -4,9 +4,10 @@ use std::borrow::Cow;
 
 use vumara_authority::{BlockId, HeldBlock, Request, SegmentId, SensorState, TrainReply};
 use vumara_client::{
-    Client, ConnectionId, DeviceHandle, Endpoint, Event, GroupId, Micros, ReplicaStatus,
+    Client, ConnectionId, DeviceHandle, Endpoint, Event, GroupId, LinkStore, Micros, ReplicaStatus,
     SensorHandle, Ticket, TrainHandle,
 };
+use vumara_config::ClusterConfig;
 use vumara_layout::AreaId;
 use vumara_protocol::{DeviceId, ReplicaMask};
 
@@ -63,6 +64,21 @@ impl Clients {
         match self {
             Self::Cluster(_) => (AreaId(0), connection),
             Self::Network(areas) => areas.client.split_connection(connection),
+        }
+    }
+
+    /// Sensors report in a recovered epoch only once its manifest is stored.
+    pub(super) fn open_link_stores(&mut self, setup: &Setup) -> Vec<LinkStore> {
+        let open_store = |(area, cluster): (_, &ClusterConfig)| {
+            LinkStore::open_tolerantly(&cluster.get_link_directory(), self.get_area_client(area))
+        };
+        ((0..).map(AreaId).zip(&setup.clusters).map(open_store)).collect()
+    }
+
+    pub(super) fn get_area_client(&mut self, area: AreaId) -> &mut Client {
+        match self {
+            Self::Cluster(client) => client,
+            Self::Network(areas) => areas.client.get_area_client_mut(area),
         }
     }
 

@@ -17,7 +17,8 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use vumara_authority::BlockId;
 use vumara_client::{
-    DispatcherHandle, Micros, ReplicaStatus, SensorHandle, Ticket, TrainHandle, read_monotonic_us,
+    DispatcherHandle, LinkStore, Micros, ReplicaStatus, SensorHandle, Ticket, TrainHandle,
+    read_monotonic_us,
 };
 use vumara_history::Recorder;
 use vumara_protocol::REPLICA_COUNT;
@@ -84,6 +85,8 @@ struct SimulatedDispatcher {
 pub(crate) struct Fleet {
     setup: Arc<Setup>,
     client: Clients,
+    /// By area.
+    link_stores: Vec<LinkStore>,
     region: Region,
     railway: Railway,
     sensors: Vec<SimulatedSensor>,
@@ -134,6 +137,11 @@ pub(crate) struct Fleet {
 }
 
 impl Fleet {
+    pub(crate) fn save_links(&mut self) -> std::io::Result<()> {
+        let mut stores = (0..).map(vumara_layout::AreaId).zip(&mut self.link_stores);
+        stores.try_for_each(|(area, store)| store.save_links(self.client.get_area_client(area)))
+    }
+
     fn get_sensor(&self, block: BlockId) -> SensorHandle {
         let index = self
             .region

@@ -98,7 +98,7 @@ pub fn create_cluster_directory(
     create_directory(path, ClusterDirectory::CLUSTER_FILE, |staging| {
         write_files(&ClusterDirectory(staging.to_owned()))
     })?;
-    Ok(ClusterConfig::load(path)?)
+    Ok(ClusterConfig::load_installed(path)?)
 }
 
 /// The file `last_name` moves last, so its presence shows that the directory is complete.

@@ -1,0 +1,150 @@
+//! Adopts the epoch that a disaster recovery has begun.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use vumara_config::ClusterConfig;
+use vumara_protocol::frame::{
+    AssemblyStep, Hello, PROTOCOL_VERSION, RecoveryPart, RecoveryRequest, ReplicaFrame,
+};
+use vumara_protocol::{Cluster, ReplicaId, SignedStatement, StatementError, get_layout_tag};
+
+use super::Client;
+use crate::heights::CertifiedHeights;
+use crate::voter::SignatureChecker;
+use crate::{ConnectionError, ConnectionId, Event, Micros};
+
+impl Client {
+    /// Returns the manifests and replacements of recovery keys that the client has adopted, oldest first.
+    pub fn get_statements(&self) -> &[SignedStatement] {
+        &self.statements
+    }
+
+    /// Returns whether the sensors may report: the client's epoch is that of its cluster file, or its
+    /// manifest is stored. Otherwise a restart could return them to the previous epoch.
+    pub fn is_epoch_stored(&self) -> bool {
+        self.outbox.links.is_epoch_stored()
+    }
+
+    /// States that the statements up to `epoch` are durable, and will be passed to
+    /// [`Self::adopt_statement`] after a restart. [`crate::LinkStore`] does both.
+    pub fn confirm_stored_epoch(&self, epoch: u32) {
+        self.get_stored_epoch().fetch_max(epoch, Ordering::Release);
+    }
+
+    pub(crate) fn get_stored_epoch(&self) -> &Arc<AtomicU32> {
+        &self.outbox.links.stored_epoch
+    }
+
+    /// States that the client's layout is one of its cluster file or of a verified link.
+    pub(crate) fn confirm_layout(&mut self) {
+        self.outbox.layout.is_verified = true;
+    }
+
+    /// Asks for the next statement. The replica responds once there is one.
+    pub(super) fn request_statement(&mut self, connection: ConnectionId) {
+        if let Some(state) = self.cluster.to_recovery_state() {
+            (self.outbox.links).write_recovery_request(connection, RecoveryRequest::new(&state));
+        }
+    }
+
+    /// Returns whether `hello` announces a later epoch, and if so asks for its manifest. A recovery
+    /// can give the address to another replica.
+    pub(super) fn await_later_epoch(&mut self, connection: ConnectionId, hello: &Hello) -> bool {
+        let is_later = (hello.version, hello.cluster_id) == (PROTOCOL_VERSION, self.cluster.id)
+            && hello.epoch > self.cluster.epoch
+            && self.cluster.recovery_keys.is_some();
+        if is_later {
+            (self.outbox.links).record_announced_epoch(connection, hello.epoch);
+            self.request_statement(connection);
+        }
+        is_later
+    }
+
+    /// Processes the complete frames of a connection that has announced a later epoch, and returns
+    /// the rest. Only statements count on it.
+    pub(super) fn handle_statement_frames(
+        &mut self,
+        now: Micros,
+        connection: ConnectionId,
+        mut bytes: &[u8],
+    ) -> Result<Vec<u8>, ConnectionError> {
+        while self.outbox.links.find_announced_epoch(connection).is_some()
+            && let Some(frame) = ReplicaFrame::parse(&mut bytes)?
+        {
+            if let ReplicaFrame::RecoveryPart(part) = frame {
+                self.handle_recovery_part(now, connection, &part)?;
+            }
+        }
+        Ok(bytes.to_vec())
+    }
+
+    pub(super) fn handle_recovery_part(
+        &mut self,
+        now: Micros,
+        connection: ConnectionId,
+        part: &RecoveryPart<'_>,
+    ) -> Result<(), ConnectionError> {
+        let state = (self.cluster.to_recovery_state()).ok_or(ConnectionError::UnexpectedFrame)?;
+        let links = &mut self.outbox.links;
+        let Some(assembler) = links.find_assembler(now, connection, part) else {
+            return Ok(());
+        };
+        match assembler.add_part(&state, part)? {
+            AssemblyStep::Request(request) => links.write_recovery_request(connection, request),
+            AssemblyStep::Complete(signed) => match self.adopt_statement(now, signed) {
+                Ok(()) | Err(StatementError::NotNext { .. }) => {}
+                Err(error) => return Err(error.into()),
+            },
+        }
+        Ok(())
+    }
+
+    /// Verifies `signed` under the client's recovery keys, and adopts its keys or its epoch: see
+    /// [`Event::Recovered`]. The client calls this itself for each statement that a replica serves.
+    pub fn adopt_statement(
+        &mut self,
+        now: Micros,
+        signed: SignedStatement,
+    ) -> Result<(), StatementError> {
+        let state = (self.cluster.to_recovery_state()).ok_or(StatementError::TooFewSigners(0))?;
+        let next = state.verify_statement(&signed)?;
+        if next.epoch > state.epoch {
+            let config = ClusterConfig::parse_manifest(&signed.statement, Path::new(""));
+            self.begin_epoch(now, &config.or(Err(StatementError::Malformed))?);
+        }
+        self.cluster = Arc::new(Cluster {
+            recovery_keys: Some(next.keys),
+            ..Cluster::clone(&self.cluster)
+        });
+        self.statements.push(signed);
+        (self.outbox.links).repeat_recovery_requests(RecoveryRequest::new(&next));
+        Ok(())
+    }
+
+    /// The replicas send the inherited links again, since a recovery can change or lose any link.
+    fn begin_epoch(&mut self, now: Micros, config: &ClusterConfig) {
+        self.cluster = config.to_cluster();
+        self.checker = SignatureChecker::new(self.cluster.clone());
+        (self.link, self.signed_links) = (None, Vec::new());
+        for (replica, address) in ReplicaId::all().zip(&mut self.moved_addresses) {
+            // The transport may reach any other replica through a proxy.
+            if address.is_some() || config.moved_replicas.contains(&replica) {
+                *address = Some(config.get_replica(replica).addresses.device);
+            }
+        }
+        self.set_parameters(&config.parameters);
+        let (outbox, epoch) = (&mut self.outbox, config.epoch);
+        outbox.heights = CertifiedHeights::new(&config.parameters);
+        outbox.layout.initial_tag = Some(get_layout_tag(&config.layout_digest.0));
+        outbox.links.begin_epoch(now, &self.cluster);
+        outbox.events.push_back(Event::Recovered { epoch });
+        for device in self.trains.iter_mut().chain(&mut self.dispatchers) {
+            device.begin_epoch(now, outbox);
+        }
+        for sensor in &mut self.sensors {
+            sensor.begin_epoch(now, outbox);
+        }
+    }
+}

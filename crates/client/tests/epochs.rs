@@ -1,0 +1,471 @@
+//! The client adopts the epoch of a manifest that 2 recovery keys have signed, and no other.
+
+mod support;
+
+use std::fs;
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::path::Path;
+
+use support::*;
+use vumara_authority::{
+    Command, Encoding, Parameters, RestrictionId, SensorState, TrainId, TrainReply,
+};
+use vumara_change::{Amendment, Link, ReplicaAddresses, SignedLink};
+use vumara_client::{
+    Client, ConnectionError, DeviceHandle, Endpoint, Event, GroupId, LinkStore, SessionStatus,
+};
+use vumara_config::{ClusterConfig, ReplicaEntry};
+use vumara_protocol::frame::{LinkFrame, RecoveryPart};
+use vumara_protocol::*;
+
+const NEW_EPOCH: u32 = EPOCH + 2;
+
+fn get_address(index: usize) -> SocketAddr {
+    ([127, 0, 0, 1], 100 + index as u16).into()
+}
+
+fn create_config(mock: &MockCluster, epoch: u32, key_set: u32) -> ClusterConfig {
+    let create_entry = |index| ReplicaEntry {
+        index: get_replica(index),
+        public_key: get_new_key(index).public_key(),
+        implementation: "tables".into(),
+        addresses: ReplicaAddresses {
+            peer: get_address(index),
+            device: get_address(index),
+            follower: get_address(index),
+            http: get_address(index),
+        },
+    };
+    let mut config = ClusterConfig {
+        path: Default::default(),
+        history: None,
+        format_version: Default::default(),
+        cluster_id: mock.cluster.id,
+        epoch,
+        layout_digest: Digest(LAYOUT_DIGEST),
+        rules_digest: Digest::default(),
+        guest_dispatchers: Vec::new(),
+        moved_replicas: vec![get_replica(2)],
+        recovery_keys: Some(get_recovery_keys(key_set)),
+        roster: ROSTER,
+        parameters: Parameters::default(),
+        genesis: mock.cluster.genesis,
+        inheritance: Some(Inheritance {
+            first_epoch: epoch,
+            link_digests: Vec::new(),
+            retired_keys: Vec::new(),
+            ancestors: Vec::new(),
+        }),
+        replicas: (0..REPLICA_COUNT).map(create_entry).collect(),
+    };
+    config.rules_digest = config.compute_rules_digest();
+    config
+}
+
+fn sign_statement(statement: RecoveryStatement, signers: &[usize]) -> SignedStatement {
+    let mut signed = SignedStatement::from(statement);
+    for &index in signers {
+        signed.add_signature(&get_recovery_key(signed.statement.key_set, index));
+    }
+    signed
+}
+
+fn sign_manifest(config: &ClusterConfig) -> SignedStatement {
+    sign_statement(config.create_manifest().unwrap(), &[0, 2])
+}
+
+fn create_key_replacement(mock: &MockCluster) -> SignedStatement {
+    let statement = RecoveryStatement {
+        cluster_id: mock.cluster.id,
+        key_set: 0,
+        epoch: EPOCH,
+        content: StatementContent::KeyReplacement(get_recovery_keys(1).public_keys),
+    };
+    sign_statement(statement, &[0, 1])
+}
+
+fn restart_replica(mock: &mut MockCluster, index: usize) {
+    let connections = mock.connections.iter().filter(|(key, _)| key.1 == index);
+    for connection in Vec::from_iter(connections.map(|(_, connection)| *connection)) {
+        let error = ConnectionError::Io(ErrorKind::ConnectionReset);
+        mock.client.handle_disconnect(mock.now, connection, error);
+    }
+}
+
+/// Sends `signed` as the response to a pending request.
+fn push_statement(mock: &mut MockCluster, index: usize, signed: &SignedStatement) {
+    let (encoding, mut frame) = (signed.encode(), Vec::new());
+    (RecoveryPart::from_statement(&encoding, 0).unwrap()).write_frame(&mut frame);
+    mock.send_raw_bytes(index, &frame);
+}
+
+/// Starts the epoch of `config`. Only replica 0 ends its old connection and serves the manifest.
+fn recover_cluster(mock: &mut MockCluster, config: &ClusterConfig) {
+    (mock.cluster, mock.hello_epochs) = (config.to_cluster(), [config.epoch; REPLICA_COUNT]);
+    mock.statements[0] = Some(sign_manifest(config));
+    mock.inputs = Default::default();
+    restart_replica(mock, 0);
+    mock.run_for(100 * MS);
+    mock.statements[0] = None;
+    assert_eq!(mock.client.get_cluster().epoch, config.epoch);
+}
+
+fn recover_default_cluster(mock: &mut MockCluster) {
+    recover_cluster(mock, &create_config(mock, NEW_EPOCH, 0));
+}
+
+fn create_description(segments: &[u32]) -> TrainReply {
+    TrainReply {
+        outcome: vumara_authority::Outcome::Described,
+        ..create_grant(segments)
+    }
+}
+
+fn accept_last_open(mock: &mut MockCluster) {
+    let answer = create_answer(&mock.get_last_input(), Vec::new());
+    mock.send_answer(&[4, 5, 6], &answer);
+}
+
+fn refuse_last_open(mock: &mut MockCluster, outcome: Outcome, session: u32) {
+    let answer = Answer {
+        outcome,
+        session,
+        ..create_answer(&mock.get_last_input(), Vec::new())
+    };
+    mock.send_answer(&[4, 5, 6], &answer);
+}
+
+fn count_reports(mock: &MockCluster) -> usize {
+    let inputs = mock.inputs.iter().flatten();
+    (inputs.filter(|it| it.header.kind == InputKind::Report)).count()
+}
+
+#[test]
+fn adoption_ends_the_permission_and_repeats_the_unanswered_request() {
+    let mut mock = MockCluster::new();
+    let train = mock.add_train(0);
+    let grant = mock.request_path(train, &[0, 2]);
+    mock.send_answer(&[4, 5, 6], &grant);
+    let count_permitted = |mock: &MockCluster| {
+        (mock
+            .client
+            .get_permitted_blocks(mock.now, train, |it| it.0 == 0))
+        .len()
+    };
+    let old_answer = mock.request_path(train, &[0, 2, 4]);
+    let old_frames = [4, 5, 6].map(|index| (index, mock.encode_answer(index, &old_answer, &[])));
+    assert_eq!(count_permitted(&mock), 2);
+    mock.take_events();
+
+    recover_default_cluster(&mut mock);
+    assert_eq!(mock.take_events(), [Event::Recovered { epoch: NEW_EPOCH }]);
+    assert_eq!(count_permitted(&mock), 0);
+    let addresses = [1, 2].map(|index| mock.client.get_moved_address(get_replica(index)));
+    assert_eq!(addresses, [None, Some(get_address(2))]);
+    for (index, frame) in old_frames {
+        mock.send_bytes(index, &frame);
+    }
+    mock.answer_last_input(&create_description(&[0, 2]));
+    assert_eq!(count_permitted(&mock), 0);
+    let request = mock.get_last_input();
+    assert_eq!(request.payload(), create_move(&[0, 2, 4]).encode());
+    mock.answer_last_input(&create_grant(&[0, 2, 4]));
+    assert_eq!(count_permitted(&mock), 3);
+    assert_eq!(mock.take_certificates().len(), 2);
+}
+
+#[test]
+fn adoption_abandons_a_command_and_repeats_a_query() {
+    let (id, train) = (RestrictionId(1), TrainId(0));
+    for command in [
+        Command::WithdrawOnSight { train },
+        Command::ShowRestriction { id },
+    ] {
+        let mut mock = MockCluster::new();
+        let keys = derive_keys(ROSTER.sensor_count + ROSTER.train_count, 0);
+        let dispatcher = mock.client.add_dispatcher(GroupId(0), keys).unwrap();
+        (mock.client.send_command(mock.now, dispatcher, &command)).unwrap();
+        accept_last_open(&mut mock);
+        assert_eq!(mock.get_last_input().payload(), command.encode());
+
+        recover_default_cluster(&mut mock);
+        accept_last_open(&mut mock);
+        let is_repeated = mock.get_last_input().header.kind == InputKind::Command;
+        assert_eq!(is_repeated, command.is_query());
+        assert_eq!(mock.client.has_pending_command(dispatcher), is_repeated);
+    }
+}
+
+#[test]
+fn a_sensor_reports_only_once_the_manifest_is_stored_and_without_an_old_height() {
+    let mut mock = MockCluster::new();
+    let sensor = mock.add_sensor(0);
+    (mock.client).report_state(mock.now, sensor, SensorState::Occupied);
+    (mock.client).report_state(mock.now, sensor, SensorState::Clear);
+    assert_eq!(mock.get_last_input().header.reference_height, 10);
+
+    recover_default_cluster(&mut mock);
+    mock.acknowledge_last_input();
+    mock.run_for(2_000 * MS);
+    assert_eq!(count_reports(&mock), 0);
+    mock.client.confirm_stored_epoch(NEW_EPOCH);
+    mock.run_for(1_000 * MS);
+    let header = mock.get_last_input().header;
+    assert_eq!(
+        (header.value & REPORT_STATE_MASK, header.reference_height),
+        (REPORT_CLEAR_AFTER_OCCUPIED, 0)
+    );
+}
+
+#[test]
+fn a_fenced_process_stays_fenced_and_one_whose_session_was_lost_opens_another() {
+    for (recovered_session, expected_session) in [(2, 1), (0, 0)] {
+        let mut mock = MockCluster::new();
+        mock.add_train(0);
+        recover_default_cluster(&mut mock);
+        assert_eq!(mock.get_last_input().header.session, 1);
+        refuse_last_open(&mut mock, Outcome::SessionMismatch, recovered_session);
+        mock.run_for(6_000 * MS);
+        assert_eq!(mock.get_last_input().header.session, expected_session);
+    }
+}
+
+#[test]
+fn two_liars_with_one_recovery_key_cause_no_adoption_and_no_delay() {
+    let mock = MockCluster::new();
+    let manifest = create_config(&mock, NEW_EPOCH, 0)
+        .create_manifest()
+        .unwrap();
+    let mut duplicated = sign_statement(manifest.clone(), &[1]);
+    duplicated.signatures.push(duplicated.signatures[0]);
+    let mut foreign = sign_statement(manifest.clone(), &[1]);
+    (0..2).for_each(|index| foreign.add_signature(&get_new_key(index)));
+    let mut altered = sign_statement(manifest.clone(), &[0, 1]);
+    altered.statement.epoch += 1;
+    let mut other_cluster = create_config(&mock, NEW_EPOCH, 0);
+    other_cluster.cluster_id = ClusterId([1; 16]);
+    let statements = [
+        sign_statement(manifest, &[1]),
+        duplicated,
+        foreign,
+        altered,
+        sign_manifest(&other_cluster),
+        sign_manifest(&create_config(&mock, NEW_EPOCH, 1)),
+        sign_manifest(&create_config(&mock, EPOCH, 0)),
+    ];
+    for statement in statements.map(Some).into_iter().chain([None]) {
+        let mut mock = MockCluster::new();
+        let train = mock.add_train(0);
+        // One announces the epoch, and the other sends the statement on a usable connection.
+        mock.hello_epochs[0] = u32::MAX;
+        for index in 0..2 {
+            mock.statements[index] = statement.clone();
+            restart_replica(&mut mock, index);
+        }
+        mock.run_for(20_000 * MS);
+        assert!(mock.connect_counts[..2].iter().all(|&count| count < 25));
+        assert_eq!(mock.connect_counts[2..], [1; 5]);
+        let grant = mock.request_path(train, &[0, 2]);
+        mock.send_answer(&[4, 5, 6], &grant);
+        assert_eq!(mock.take_certificates().len(), 1);
+        assert_eq!(mock.client.get_statements(), []);
+    }
+}
+
+#[test]
+fn replaced_recovery_keys_sign_no_manifest_also_after_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut mock = MockCluster::new();
+    let mut store = LinkStore::open(directory.path(), &mut mock.client).unwrap();
+    let replacement = create_key_replacement(&mock);
+    push_statement(&mut mock, 3, &replacement);
+    assert!((mock.recovery_requests.iter()).all(|it| it.last().unwrap().key_set == 1));
+    store.save_links(&mock.client).unwrap();
+    drop(store);
+
+    let mut restarted = MockCluster::new();
+    LinkStore::open(directory.path(), &mut restarted.client).unwrap();
+    for mut mock in [mock, restarted] {
+        let old_manifest = sign_manifest(&create_config(&mock, NEW_EPOCH, 0));
+        push_statement(&mut mock, 3, &old_manifest);
+        assert_eq!(mock.client.get_cluster().epoch, EPOCH);
+        let config = create_config(&mock, NEW_EPOCH, 1);
+        recover_cluster(&mut mock, &config);
+    }
+}
+
+#[test]
+fn many_groups_fetch_a_long_manifest_once() {
+    let mut mock = MockCluster::new();
+    for _ in 0..200 {
+        mock.client.add_group(ReplicaMask::ALL);
+    }
+    mock.run_for(100 * MS);
+    let mut config = create_config(&mock, NEW_EPOCH, 0);
+    config.inheritance.as_mut().unwrap().link_digests = vec![Digest::default(); 1000];
+    let part_count = sign_manifest(&config).encode().len().div_ceil(8 << 10);
+    recover_cluster(&mut mock, &config);
+    let requests = mock.recovery_requests[0].iter();
+    let continuations = requests.filter(|it| it.epoch == EPOCH && it.offset > 0);
+    assert_eq!(continuations.count(), part_count - 1);
+    mock.run_for(100 * MS);
+    let statuses = mock.client.get_replica_statuses();
+    assert!(statuses[1..].iter().all(|it| it.connected_count == 201));
+}
+
+fn store_manifest(directory: &Path) {
+    let mut mock = MockCluster::new();
+    let mut store = LinkStore::open(directory, &mut mock.client).unwrap();
+    recover_default_cluster(&mut mock);
+    assert!(!mock.client.is_epoch_stored());
+    store.save_links(&mock.client).unwrap();
+    drop(store);
+    assert!(mock.client.is_epoch_stored());
+}
+
+/// Returns whether a sensor that starts with the old cluster file reports to the old epoch.
+fn is_old_epoch_served(directory: &Path) -> bool {
+    let mut mock = MockCluster::new();
+    LinkStore::open_tolerantly(directory, &mut mock.client);
+    let sensor = mock.client.add_sensor(GroupId(0), derive_keys(0, 0));
+    (mock.client).report_state(mock.now, sensor.unwrap(), SensorState::Occupied);
+    mock.run_for(100 * MS);
+    if !mock.inputs[6].is_empty() {
+        mock.acknowledge_last_input();
+    }
+    mock.run_for(1_000 * MS);
+    count_reports(&mock) > 0
+}
+
+#[test]
+fn a_restarted_sensor_never_reports_to_the_old_epoch_even_if_its_manifest_is_damaged() {
+    let directory = tempfile::tempdir().unwrap();
+    assert!(is_old_epoch_served(directory.path()));
+    store_manifest(directory.path());
+    assert!(!is_old_epoch_served(directory.path()));
+
+    let path = (fs::read_dir(directory.path())
+        .unwrap()
+        .next()
+        .unwrap()
+        .unwrap())
+    .path();
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[100] ^= 1;
+    for content in [&bytes[..], b""] {
+        fs::write(&path, content).unwrap();
+        let error = LinkStore::open(directory.path(), &mut MockCluster::new().client).err();
+        assert_eq!(error.unwrap().path, path);
+        assert!(!is_old_epoch_served(directory.path()));
+    }
+    // The new cluster file supersedes the damaged one.
+    let config = create_config(&MockCluster::new(), NEW_EPOCH, 0);
+    let mut client = Client::new(
+        config.to_cluster(),
+        &config.parameters,
+        &LAYOUT_DIGEST,
+        [3; 32],
+    );
+    LinkStore::open(directory.path(), &mut client).unwrap();
+    assert!(client.is_epoch_stored());
+}
+
+#[test]
+fn after_a_lost_layout_change_sensors_continue_and_trains_wait_for_its_repetition() {
+    let mut mock = MockCluster::new();
+    let train = mock.add_train(0);
+    mock.add_sensor(0);
+    let (mut config, initial_digest) = (create_config(&mock, NEW_EPOCH, 0), [8; 32]);
+    config.layout_digest = Digest(initial_digest);
+    recover_cluster(&mut mock, &config);
+    let opens = std::mem::take(&mut mock.inputs[6]);
+    let find_open = |device| {
+        opens
+            .iter()
+            .find(|it| it.header.device.0 == device)
+            .unwrap()
+    };
+    assert_eq!(find_open(0).payload(), get_layout_tag(&initial_digest));
+    let train_open = find_open(ROSTER.sensor_count);
+    assert_eq!(train_open.payload(), get_layout_tag(&LAYOUT_DIGEST));
+    mock.inputs[6].push(train_open.clone());
+    refuse_last_open(&mut mock, Outcome::LayoutMismatch, 1);
+    let get_status =
+        |mock: &MockCluster| mock.client.get_session_status(DeviceHandle::Train(train));
+    assert_eq!(get_status(&mock), SessionStatus::LayoutMismatch);
+
+    let link = Link {
+        amendment: Amendment {
+            cluster_id: mock.cluster.id,
+            number: 1,
+            layout_digest: Digest(LAYOUT_DIGEST),
+            device_counts: ROSTER.counts(),
+            parameters: Parameters::default(),
+            replica: None,
+        },
+        epoch: NEW_EPOCH,
+        height: 20,
+        first_tick: 1,
+    };
+    let mut signed = SignedLink::create_unsigned(link, NEW_EPOCH, 20);
+    let root = signed.certificate.answer.compute_leaf();
+    signed
+        .certificate
+        .proofs
+        .extend((0..3).map(|index| AnswerProof {
+            replica: get_replica(index),
+            signature: mock.sign_root(index, root),
+            path: Vec::new(),
+        }));
+    let (mut frame, encoding) = (Vec::new(), &signed.encode());
+    LinkFrame {
+        number: 1,
+        encoding,
+    }
+    .write_frame(&mut frame);
+    mock.send_bytes(6, &frame);
+    mock.answer_last_input(&create_description(&[]));
+    assert_eq!(get_status(&mock), SessionStatus::Open);
+}
+
+#[test]
+fn a_sensor_with_a_refused_layout_stays_refused() {
+    let mut mock = MockCluster::new();
+    let sensor = mock.client.add_sensor(GroupId(0), derive_keys(0, 0));
+    (mock.client).open_session(mock.now, DeviceHandle::Sensor(sensor.unwrap()));
+    let mut config = create_config(&mock, NEW_EPOCH, 0);
+    config.layout_digest = Digest([8; 32]);
+    recover_cluster(&mut mock, &config);
+    assert_eq!(
+        mock.get_last_input().payload(),
+        get_layout_tag(&LAYOUT_DIGEST)
+    );
+}
+
+#[test]
+fn a_device_whose_key_the_new_epoch_lacks_does_not_disturb_its_gateway() {
+    let mut mock = MockCluster::new();
+    let lost_keys = DeviceKeys {
+        device: DeviceId(1),
+        ..derive_keys(2, 0)
+    };
+    let lost = mock.client.add_sensor(GroupId(0), lost_keys).unwrap();
+    let sensor = mock.add_sensor(0);
+    mock.master_secrets[6] = MasterSecret(MacKey([66; 16]));
+    recover_default_cluster(&mut mock);
+    mock.client.confirm_stored_epoch(NEW_EPOCH);
+    mock.acknowledge_last_input();
+    // The mock panics on a wrong tag under an initial secret.
+    for sensor in [lost, sensor] {
+        (mock.client).report_state(mock.now, sensor, SensorState::Occupied);
+    }
+    mock.take_events();
+    mock.acknowledge_last_input();
+    assert!(matches!(
+        mock.take_events()[..],
+        [Event::Acknowledged { .. }, ..]
+    ));
+    let statuses = mock.client.get_replica_statuses();
+    assert!((statuses.iter()).all(|it| it.device_without_key == Some(DeviceId(1))));
+}
