@@ -44,6 +44,7 @@ impl Network {
 
     fn start_node(&mut self, replica: ReplicaId) {
         let start = StartState {
+            upgrade: Default::default(),
             has_version_1_genesis: false,
             snapshot: Some(GENESIS.clone()),
             records: self.logs.entry(replica).or_default().clone(),

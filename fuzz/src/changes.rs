@@ -50,6 +50,7 @@ pub fn list_changes() -> [Change; 2] {
             amendment,
             layout,
             added_guest_count: 0,
+            upgrade: None,
         };
         seal_change(&mut change);
         change

@@ -1,6 +1,6 @@
 //! What operators prepare and dispatchers confirm.
 
-use crate::ReplicaChange;
+use crate::{ReplicaChange, UpgradeChange};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use vumara_authority::{DispatcherId, Encoding, Parameters};
@@ -56,6 +56,8 @@ pub struct Change {
     pub layout: LayoutChange,
     /// How many of the added dispatchers are guests. They have the highest identifiers.
     pub added_guest_count: u32,
+    /// The release that the replicas run afterwards. Such a change alters nothing else.
+    pub upgrade: Option<UpgradeChange>,
 }
 
 impl Encoding for Change {
@@ -91,6 +93,7 @@ impl Change {
         };
         if (&other_parameters, amendment.device_counts) != (parameters, device_counts)
             || amendment.replica.is_some()
+            || self.upgrade.is_some()
             || self.has_layout_change()
         {
             return window_ms;

@@ -217,6 +217,8 @@ pub enum ChangeRefusal {
     TooManyInheritedBlocks,
     #[error("the dispatcher is a guest in this area, and can neither propose nor confirm a change")]
     GuestDispatcher,
+    #[error("an upgrade needs valid trial statements of 5 replicas, and may change nothing else")]
+    InvalidUpgrade,
 }
 
 impl From<ChangeConflict> for ChangeRefusal {

@@ -143,9 +143,9 @@ impl Verifier for KeySchedule {
         else {
             return false;
         };
-        let has_new_key = |change: Change| change.amendment.get_new_key().is_some();
+        let is_delayed = |change: Change| change.compute_first_tick(0) > 0;
         offset as usize + bytes.len() == byte_count as usize
-            && (offset > 0 || Change::decode(&bytes).is_ok_and(has_new_key))
+            && (offset > 0 || Change::decode(&bytes).is_ok_and(is_delayed))
     }
 
     fn is_key_replaced(&self, replica: ReplicaId) -> bool {

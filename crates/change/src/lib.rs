@@ -15,6 +15,7 @@ mod link;
 mod log;
 mod replica;
 mod transform;
+mod upgrade;
 
 pub use chain::{Chain, ChainError, PublishedChange};
 pub use change::{Amendment, Change, MAX_ADDED_DEVICE_COUNT, MAX_CHANGE_BYTES};
@@ -28,3 +29,4 @@ pub use link::{Link, SignedLink};
 pub use log::{ChangeLog, CommandContext, Configurations, MAX_PROPOSAL_COUNT, Transition};
 pub use replica::{ReplicaAddresses, ReplicaChange};
 pub use transform::derive_configuration;
+pub use upgrade::UpgradeChange;

@@ -18,7 +18,7 @@ pub struct Link {
     pub epoch: u32,
     /// The batch at whose end the change was applied.
     pub height: u64,
-    /// The first tick whose ordering statements use the new keys.
+    /// The first tick whose ordering statements use the new keys, or that the new release orders.
     pub first_tick: u64,
 }
 

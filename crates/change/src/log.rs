@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use vumara_authority::{Configuration, DispatcherId, Encoding, Parameters};
 use vumara_layout::Succession;
-use vumara_protocol::{Batch, BatchId, Cluster, KEY_ACTIVATION_TICKS, LayoutTag, get_layout_tag};
+use vumara_protocol::{Batch, BatchId, Cluster, LayoutTag, ScheduledUpgrade, get_layout_tag};
 
 /// The most dispatchers that have a proposal at one time. It bounds their memory to 128 MiB.
 pub const MAX_PROPOSAL_COUNT: usize = 8;
@@ -99,6 +99,21 @@ impl ChangeLog {
             .map_err(|error| format!("change: {error}"))
     }
 
+    /// Returns the newest upgrade that was confirmed in `epoch`. A recovery abandons earlier ones.
+    pub fn find_last_upgrade(&self, epoch: u32) -> Option<ScheduledUpgrade> {
+        // An upgrade changes no layout, so larger changes need no decoding.
+        (self.changes.iter().rev())
+            .take_while(|change| change.link.epoch == epoch)
+            .filter(|change| change.bytes.len() <= CHANGE_PART_BYTES)
+            .find_map(|AppliedChange { link, bytes, .. }| {
+                Some(ScheduledUpgrade {
+                    number: link.amendment.number,
+                    last_tick: link.first_tick.checked_sub(1)?,
+                    release: Change::decode(bytes).ok()?.upgrade?.release,
+                })
+            })
+    }
+
     /// Iterates over the changes that have a certificate.
     pub fn iter_published(&self) -> impl Iterator<Item = PublishedChange> {
         self.changes.iter().map_while(|change| {
@@ -153,6 +168,7 @@ impl ChangeLog {
             amendment: link.amendment.clone(),
             layout: Default::default(),
             added_guest_count: 0,
+            upgrade: None,
         };
         self.proposals.clear();
         self.changes.push(AppliedChange {
@@ -428,13 +444,13 @@ impl Configurations {
         change: Change,
         bytes: Arc<Vec<u8>>,
     ) -> Result<Transition, ChangeRefusal> {
-        let delay_ticks = (change.amendment.get_new_key()).map_or(0, |_| KEY_ACTIVATION_TICKS + 1);
+        change.check_upgrade(self.chain.current(), &self.current.parameters)?;
         let mut chain = self.chain.clone();
         let link = Link {
             amendment: change.amendment.clone(),
             epoch: chain.current().epoch,
             height: batch.height,
-            first_tick: batch.view.saturating_add(delay_ticks),
+            first_tick: change.compute_first_tick(batch.view),
         };
         chain
             .append_link(link)

@@ -19,6 +19,7 @@ mod observer;
 mod recover;
 mod replica;
 mod status;
+mod upgrade;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -55,6 +56,9 @@ enum Command {
     Dispatch(dispatch::Arguments),
     /// Change the layout, the roster, the parameters or a replica of a running cluster
     Change(change::Arguments),
+    /// Stage another release's program, for `vumara change prepare --release`
+    #[command(subcommand)]
+    Upgrade(upgrade::Arguments),
     /// Issue and list device keys, and renew a replica's key
     #[command(subcommand)]
     Keys(keys::Arguments),
@@ -80,6 +84,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Audit(arguments) => audit::run(arguments),
         Command::Dispatch(arguments) => return dispatch::run(arguments),
         Command::Change(arguments) => return change::run(arguments),
+        Command::Upgrade(arguments) => upgrade::run(arguments),
         Command::Keys(arguments) => keys::run(arguments),
         Command::Layout(arguments) => layout::run(arguments),
         Command::Completions { shell } => {

@@ -9,10 +9,11 @@ use anyhow::{Context, Result};
 use vumara_config::{ClusterConfig, ClusterDirectory, ObserverKeys, ProvisioningKeys};
 use vumara_execution::Implementation;
 use vumara_observer::log::Retention;
-use vumara_observer::{ObserverOptions, run_observer};
+use vumara_observer::{ObserverOptions, add_stored_changes, run_observer};
 use vumara_server::{LogFormat, Shutdown, install_logger};
 
 use crate::arguments::ClusterArgument;
+use crate::upgrade::follow_upgrades;
 
 pub const DEFAULT_ADDRESS: SocketAddr =
     SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 7480);
@@ -77,6 +78,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         false => LogFormat::Text,
     });
     let (config, log_directory) = arguments.log.resolve_log()?;
+    let cluster = arguments.log.cluster;
     let listener = TcpListener::bind(arguments.listen)
         .with_context(|| format!("cannot listen on --listen={}", arguments.listen))?;
     let address = listener.local_addr()?;
@@ -101,7 +103,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let shutdown = Shutdown::on_signals()?;
     // The audit log must not depend on standard output.
     _ = writeln!(io::stdout(), "Dashboard: http://{address}/");
-    run_observer(config, &options, &listener, &shutdown)
+    let log_directory = &options.log_directory;
+    let load_config = || add_stored_changes(&cluster.load_config()?, log_directory);
+    follow_upgrades(log_directory, load_config, &shutdown, |stop| {
+        run_observer(config, &options, &listener, stop)
+    })
 }
 
 fn load_keys(path: Option<PathBuf>, config: &ClusterConfig) -> Result<ObserverKeys> {

@@ -75,6 +75,7 @@ impl ClusterConfig {
             },
             layout: difference,
             added_guest_count: 0,
+            upgrade: None,
         })
     }
 
@@ -121,6 +122,7 @@ impl ClusterConfig {
                  {counts:?}: one change adds at most {MAX_ADDED_DEVICE_COUNT} trains and as many dispatchers"
             ));
         }
+        (change.check_upgrade(chain.current(), &self.parameters)).map_err(|it| it.to_string())?;
         let mut next = self.clone();
         next.apply_amendment(amendment, roster);
         (next.validate().and_then(|()| next.check_diversity())).map_err(|error| error.message)?;

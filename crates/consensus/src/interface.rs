@@ -1,14 +1,14 @@
 //! What a driver gives to a `Node`, and what it must do for it.
 
-use crate::Micros;
 use crate::message::{InputSet, Message, RelayMessage};
 use crate::timing::FIRST_TICK;
+use crate::{Micros, UpgradeStart};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use vumara_protocol::{
     Batch, BatchId, Certificate, CheckpointVote, LinkSignature, ReplicaId, ReplicaMask,
-    SnapshotImage, TickStatement, Vote,
+    ScheduledUpgrade, SnapshotImage, TickStatement, Vote,
 };
 
 /// What a replica finds when it starts.
@@ -25,6 +25,8 @@ pub struct StartState {
     /// Whether the epoch began under version 1, whose batches its first tick must extend. It has no
     /// effect if one of `records` [follows the first period](LogRecord::follows_first_period).
     pub has_version_1_genesis: bool,
+    /// The upgrades that begin and end this release.
+    pub upgrade: UpgradeStart,
     /// Unpredictable, and new on every start.
     pub restart_nonce: u64,
     /// Unix time, until the first [`crate::Node::set_wall_clock`].
@@ -181,6 +183,9 @@ pub enum ExecutionEvent {
     /// This replica's signature of the link that awaits its certificate, or `None` once no link
     /// does. Every set repeats it until then.
     LinkSigned(Option<Arc<LinkSignature>>),
+    /// The state has this upgrade. It precedes the report of the batch or the restore that brought it.
+    /// Execution takes a checkpoint after its last tick.
+    UpgradeScheduled(ScheduledUpgrade),
     /// This snapshot is durable.
     SnapshotSynced(Arc<SnapshotImage>),
     /// The implementation panicked or the safety monitor vetoed. Execution signs nothing, and

@@ -47,7 +47,7 @@ pub use interface::{
     Action, ExecutionCommand, ExecutionEvent, LogRecord, RelayCommand, Reservation, StartState,
 };
 pub use log_codec::{decode_log_records, encode_log_records};
-pub use node::Node;
+pub use node::{Node, UpgradeExport, UpgradeStart};
 pub use replay::{BatchChain, ConflictingHistories, Evidence, MissingHistory, replay_ticks};
 pub use settings::{Limits, MAX_SET_INPUTS, Settings};
 pub use status::{NodeStatus, PeerStatus, Phase};

@@ -11,7 +11,7 @@ use vumara_protocol::frame::Acknowledgement;
 use vumara_protocol::{
     Answer, Ballot, Batch, BatchId, BatchVersion, Certificate, Checkpoint, CheckpointVote, Digest,
     EquivocationProof, HashDomain, InputHeader, LinkSignature, Outcome, PackedInputs, Priority,
-    ReplicaId, ReplicaMask, TickStatement, Vote,
+    ReplicaId, ReplicaMask, TickStatement, UpgradeCertificate, UpgradeVote, Vote,
 };
 
 /// The version of this encoding. Links refuse a peer that uses another.
@@ -84,6 +84,10 @@ pub enum Message {
     },
     /// From the sender's execution to the recipient's.
     Relay(RelayMessage),
+    /// The sender has synced this release's last state.
+    UpgradeVote(Box<UpgradeVote>),
+    /// The sender is about to start another release.
+    UpgradeCertificate(Box<UpgradeCertificate>),
 }
 
 impl Message {

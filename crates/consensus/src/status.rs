@@ -46,6 +46,9 @@ pub struct NodeStatus {
     pub phase: Phase,
     /// The last applied tick.
     pub tick: u64,
+    /// The last tick of this release, once an upgrade is confirmed.
+    #[serde(default)]
+    pub upgrade_tick: Option<u64>,
     /// The last applied tick that included this replica's set, or 0.
     #[serde(default)]
     pub included_tick: u64,

@@ -94,6 +94,7 @@ pub(crate) fn create_set(owner: usize, inputs: &[Input]) -> InputSet {
 /// Starts replica 0 at time 0, with the restart nonce 1.
 pub(crate) fn start_node(records: Vec<LogRecord>) -> Node {
     let start = StartState {
+        upgrade: Default::default(),
         has_version_1_genesis: false,
         snapshot: None,
         older_snapshots: Vec::new(),

@@ -4,6 +4,7 @@
 //! `MAX_ORDERED_READING_AGE` bounds how late a proposal expires.
 
 use crate::{MILLISECOND, Micros, SECOND};
+pub use vumara_protocol::PERIOD_TICKS;
 use vumara_protocol::{Ballot, KEY_ACTIVATION_TICKS};
 
 /// The first tick of every epoch. It is above any view of a stored batch of version 1.
@@ -23,10 +24,6 @@ pub const MAX_LEAD_TICKS: u64 = 2 * MAX_OPEN_TICKS;
 
 /// How far a replica may be behind its peers, or its disk behind its clock, while it takes part.
 pub const WINDOW_TICKS: u64 = 128;
-
-/// Listings are counted within a period, whose last tick always has a batch and gets a certificate.
-/// A returning replica waits for at most this many ticks, and 5 signatures cost under 2% of a period.
-pub const PERIOD_TICKS: u64 = 64;
 
 /// A batch of such a tick gets a certificate for observers, who so wait 128 ms under load.
 pub const FINALITY_TICKS: u64 = PERIOD_TICKS / 4;

@@ -24,6 +24,7 @@ pub use device::{
     ConnectionError, DeviceEndpoint, EndpointStatistics, MAX_CONNECTIONS_PER_SENDER,
     MAX_EXCESS_BYTES_PER_WINDOW, MAX_GATEWAY_EXCESS_BYTES_PER_WINDOW, MAX_INPUTS_PER_WINDOW,
     MAX_KEYS_PER_WINDOW, MIN_OUTPUT_LIMIT_BYTES, RATE_WINDOW_US, ServedStatements,
+    SharedUpgradeReport,
 };
 pub use error::ExecutionError;
 pub use executor::{
@@ -34,6 +35,7 @@ pub use handoff::{Arrival, ConnectionId, Outbox, Received};
 pub use registry::{Implementation, UnknownImplementation};
 pub use snapshot_work::{SnapshotRound, SnapshotWork};
 pub use state::{
-    CheckpointJob, ExecutedBatch, StateMachine, create_genesis, read_snapshot_chain,
-    read_snapshot_changes, read_snapshot_version, replace_snapshot_changes,
+    CheckpointJob, ExecutedBatch, STATE_VERSIONS, StateMachine, create_genesis, export_snapshot,
+    import_snapshot, read_snapshot_chain, read_snapshot_changes, read_snapshot_version,
+    replace_snapshot_changes,
 };

@@ -10,6 +10,10 @@ use std::io;
 /// The real time for which a replica has seen a height final before it states that height as aged.
 pub const AGED_HEIGHT_INTERVAL_MS: u64 = 1_000;
 
+/// Listings are counted within a period, whose last tick always has a batch and gets a certificate.
+/// A returning replica waits for at most this many ticks, and 5 signatures cost under 2% of a period.
+pub const PERIOD_TICKS: u64 = 64;
+
 /// The bits of the encoded count of restart nonces that state the version.
 const VERSION_BITS: u32 = 0xff << 24;
 

@@ -11,6 +11,7 @@ mod notification;
 mod receipt;
 mod recovery;
 mod seal;
+mod upgrade;
 
 pub use acknowledgement_group::{
     AcknowledgementGroupFrame, ExecutedReport, write_acknowledgement_group_frame,
@@ -27,6 +28,7 @@ pub use recovery::{
     AssemblyStep, RECOVERY_PART_BYTES, RecoveryPart, RecoveryRequest, StatementAssembler,
 };
 pub use seal::{Nonce, NonceFrame, Seal, Sealer, compute_key_digest, write_key_proof_frame};
+pub use upgrade::UPGRADE_REQUEST_FRAME;
 
 use crate::mac::compute_tags;
 use crate::reader::Reader;
@@ -338,6 +340,8 @@ pub enum DeviceFrame<'a> {
     LinkRequest(u32),
     /// Asks for a part of the next statement of the recovery keys.
     RecoveryRequest(RecoveryRequest),
+    /// Asks for an [`crate::UpgradeReport`].
+    UpgradeRequest,
     /// Asks for seals.
     Nonce(NonceFrame),
     /// Asks for the keys of the replica's present master secret.
@@ -367,6 +371,7 @@ impl<'a> DeviceFrame<'a> {
             }),
             GROUPING_TYPE => Self::Grouping(Grouping::read_body(&mut body)?),
             PING_TYPE => Self::Ping,
+            upgrade::UPGRADE_REQUEST_TYPE => Self::UpgradeRequest,
             seal::NONCE_TYPE => Self::Nonce(NonceFrame::read_body(&mut body)?),
             keys::KEY_REQUEST_TYPE => Self::KeyRequest(KeyRequestFrame::read_body(&mut body)?),
             notification::SUBSCRIBE_TYPE => Self::Subscribe(Subscription::read_body(&mut body)?),

@@ -26,12 +26,13 @@ mod recovery;
 mod roster;
 mod signature;
 mod tick_statement;
+mod upgrade;
 mod vote;
 
 pub use answer::{
     Answer, AnswerCertificate, AnswerProof, AnswerTree, MAX_MERKLE_PATH_LENGTH, Outcome, RootCache,
 };
-pub use batch::{AGED_HEIGHT_INTERVAL_MS, Batch, BatchHeader, BatchId, BatchVersion};
+pub use batch::{AGED_HEIGHT_INTERVAL_MS, Batch, BatchHeader, BatchId, BatchVersion, PERIOD_TICKS};
 pub use checkpoint::{CHUNK_BYTES, Checkpoint, SnapshotImage};
 pub use checkpoint_vote::CheckpointVote;
 pub use cluster::{CertificateError, Cluster, ClusterId, Identity};
@@ -66,4 +67,8 @@ pub use signature::{
     Signer, SigningKey, Verifier,
 };
 pub use tick_statement::{Ballot, Claim, EquivocationProof, MAX_BALLOT, TickStatement};
+pub use upgrade::{
+    Release, ScheduledUpgrade, TrialStatement, UpgradeCertificate, UpgradeReport, UpgradeStatement,
+    UpgradeVote,
+};
 pub use vote::{Certificate, Statement, Vote};

@@ -7,6 +7,7 @@ use vumara_consensus::{Micros, Node};
 use vumara_execution::Implementation;
 use vumara_protocol::frame::Sealer;
 use vumara_protocol::{Batch, Challenge, Input, ReplicaId, ReplicaMask};
+use vumara_service::upgrade::CreateSuccessor;
 use vumara_storage::FileSystem;
 
 use crate::peer::PeerLinks;
@@ -25,6 +26,8 @@ pub struct Hooks {
     pub adjust_wall_clock: Option<Box<dyn Fn(u64) -> u64 + Send>>,
     /// Runs on the ordering thread.
     pub peer_interceptor: Option<Box<dyn PeerInterceptor>>,
+    /// Replaces the command that runs a staged program in place of this process.
+    pub create_successor: Option<Box<CreateSuccessor>>,
     /// Called once per device thread.
     pub create_device_interceptor: Option<Box<dyn Fn() -> Box<dyn DeviceInterceptor> + Send>>,
 }

@@ -9,6 +9,8 @@
 //! | `acceptor` | Accepts device connections |
 //! | `archive` | Copies final batches to disk, for observers |
 //! | `service` | HTTP and followers |
+//! | `trial` | Tries staged programs |
+//! | The caller's | Executes the incoming program at an upgrade |
 
 mod archive;
 mod config;
@@ -38,6 +40,7 @@ mod test_cluster;
 #[cfg(test)]
 mod test_support;
 mod timer;
+mod upgrade;
 
 pub use archive::ArchiveSettings;
 pub use config::{DeviceSettings, ListenAddresses, ReplicaConfig};
@@ -50,10 +53,13 @@ pub use peer::{LinkUpdate, PeerLinks};
 pub use persistence::{
     StoredState, decode_snapshot, get_storage_identity, read_data_directory, save_snapshot,
 };
-pub use reconfiguration::{LAST_MOVE_FILE, find_later_change};
+pub use reconfiguration::{LAST_MOVE_FILE, find_later_change, read_stored_cluster};
 pub use replica::run_replica;
 #[cfg(feature = "test-cluster")]
 pub use test_cluster::TestCluster;
+pub use upgrade::{
+    LastUpgrade, ProgramDescription, import_pending_upgrade, open_installation, try_state,
+};
 use vumara_service::lifecycle;
 pub use vumara_service::{
     Alarm, ClusterSummary, LogFormat, LogGuard, ReplicaStatus, Shutdown, fetch_status, framing,

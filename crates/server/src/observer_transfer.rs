@@ -49,6 +49,7 @@ mod tests {
     #[test]
     fn a_slow_download_outlasts_later_checkpoints_and_downloads() {
         let start = StartState {
+            upgrade: Default::default(),
             has_version_1_genesis: false,
             snapshot: None,
             records: Vec::new(),

@@ -22,6 +22,7 @@ use crate::observer_transfer::ObserverTransfer;
 use crate::peer::{LinkEvent, PeerLinks};
 use crate::status::StatusBoard;
 use crate::timer::{Clock, PrecisePoll, SuspensionDetector, WallClock};
+use crate::upgrade::NodeChannels;
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(20);
 /// A peer with this many new violations in one status interval is penalized: each can cost a
@@ -48,6 +49,7 @@ pub(crate) struct OrderingThread {
     pub follower_requests: Receiver<FollowerRequest>,
     pub status: Arc<StatusBoard>,
     pub archive: Arc<Archive>,
+    pub upgrade_channels: NodeChannels,
     /// The stable checkpoints up to which the log is pruned once the archive has synced their batches.
     pub pending_prunes: VecDeque<BatchId>,
 }
@@ -67,7 +69,7 @@ impl OrderingThread {
         let mut suspensions = SuspensionDetector::start();
         let mut deadline = Instant::now();
         let mut next_status = deadline;
-        self.release_archived_batches(deadline);
+        let mut archived_height = self.release_archived_batches(deadline);
         while !shutdown.is_requested() {
             self.poll.wait_until(&mut socket_events, deadline)?;
             // The clocks are read afterwards, so that no pause can date a set before its inputs.
@@ -109,6 +111,7 @@ impl OrderingThread {
             let tick_deadline =
                 interceptor.handle_tick(&mut self.create_context(self.clock.read_micros()));
             self.links.flush_links();
+            (self.upgrade_channels).serve_node(&mut self.node, node_time, archived_height);
 
             for FollowerRequest { request, responder } in self.follower_requests.try_iter() {
                 let response = observer_transfer.serve_request(&mut self.node, node_time, &request);
@@ -118,7 +121,7 @@ impl OrderingThread {
             if now >= next_status {
                 next_status = now + STATUS_INTERVAL;
                 (self.node).set_wall_clock(self.clock.read_micros(), self.wall_clock.read_ms());
-                self.release_archived_batches(now);
+                archived_height = self.release_archived_batches(now);
                 self.publish_status(node_time, &mut violation_counts)?;
             }
             deadline = self.clock.limit_deadline(
@@ -131,7 +134,8 @@ impl OrderingThread {
 
     /// Lets the node and its log drop the batches that the archive has. The node drops all stable ones
     /// at its limit of retained bytes. The archive then skips them, which also bounds the log.
-    fn release_archived_batches(&mut self, now: Instant) {
+    /// Returns the height that the archive has synced.
+    fn release_archived_batches(&mut self, now: Instant) -> u64 {
         let progress = self.archive.get_progress(now);
         self.node.set_archived_height(progress.copied_height);
         let is_synced = |batch: &mut BatchId| batch.height <= progress.synced_height;
@@ -141,6 +145,7 @@ impl OrderingThread {
         if let Some(batch) = self.pending_prunes.front() {
             self.archive.request_sync(batch.height);
         }
+        progress.synced_height
     }
 
     fn create_context(&mut self, now: Micros) -> PeerContext<'_> {

@@ -34,18 +34,24 @@ const SCHEDULE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const FETCH_INTERVAL: Duration = Duration::from_millis(500);
 const KEY_WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
-/// Loads the cluster file with every link that this replica has stored. Fails unless `keys` are
-/// the replica's in the result, if necessary after waiting for the other replicas.
+/// Loads the cluster file with every link that the replica of `config` has stored.
+pub fn read_stored_cluster(config: &ReplicaConfig) -> Result<ClusterConfig> {
+    let mut cluster = ClusterConfig::load_installed(&config.cluster_file)?;
+    if let Err(error) = cluster.read_changes(&get_changes_file(config)) {
+        tracing::warn!(%error, "continuing without the later stored links");
+    }
+    Ok(cluster)
+}
+
+/// Like [`read_stored_cluster`], but fails unless `keys` are the replica's in the result, if
+/// necessary after waiting for the other replicas.
 pub(crate) fn load_cluster(
     config: &ReplicaConfig,
     keys: &ReplicaKeys,
     shutdown: &Shutdown,
 ) -> Result<ClusterConfig> {
     let (replica, public_key) = (config.replica_index, keys.to_signing_key().public_key());
-    let mut cluster = ClusterConfig::load_installed(&config.cluster_file)?;
-    if let Err(error) = cluster.read_changes(&get_changes_file(config)) {
-        tracing::warn!(%error, "continuing without the later stored links");
-    }
+    let mut cluster = read_stored_cluster(config)?;
     // A backup from before a move names an address of the previous machine.
     let address = cluster.get_replica(replica).addresses.peer;
     if config.listen.peer.is_none() && UdpSocket::bind(address).is_err() {

@@ -1,5 +1,6 @@
 //! Loads a replica's files, connects its threads and runs them.
 
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -11,9 +12,11 @@ use vumara_change::KeySchedule;
 use vumara_config::{ClusterConfig, EpochKey, RefusedKeys, ReplicaKeys};
 use vumara_consensus::{Limits, LogRecord, Node, StartState};
 use vumara_execution::{
-    DeviceEndpoint, Executor, Implementation, read_snapshot_chain, read_snapshot_version,
+    DeviceEndpoint, Executor, Implementation, SharedUpgradeReport, read_snapshot_chain,
+    read_snapshot_version,
 };
 use vumara_protocol::{Identity, ReplicaId};
+use vumara_service::upgrade::{Installation, create_successor};
 use vumara_storage::{
     DataDirectory, FileSystem, OsFileSystem, Salvage, SnapshotStore, WriteAheadLog,
 };
@@ -38,6 +41,10 @@ use crate::service::ServiceThread;
 use crate::socket::bind_listener;
 use crate::status::StatusBoard;
 use crate::timer::{Clock, PrecisePoll, WAKER_TOKEN, WallClock};
+use crate::upgrade::{
+    LastUpgrade, TrialThread, Upgrader, create_channels, create_upgrade_start,
+    import_pending_upgrade, open_installation, take_inherited_listener,
+};
 use crate::{Hooks, ReplicaConfig};
 
 /// About the memory that batches and checkpoints add to the state under load.
@@ -47,15 +54,31 @@ const RESERVED_BYTES_PER_DEVICE: usize = 512;
 const RELAY_QUEUE_BYTES: usize = 8 << 20;
 
 /// Runs the replica that `config_path` configures, until `shutdown` is requested or a thread fails.
-pub fn run_replica(config_path: &Path, hooks: Hooks, shutdown: Shutdown) -> Result<()> {
+/// After an upgrade, the selected program replaces the process instead.
+pub fn run_replica(config_path: &Path, mut hooks: Hooks, shutdown: Shutdown) -> Result<()> {
     let config = ReplicaConfig::load(config_path)?.resolve_paths(config_path);
+    let file_system = (hooks.file_system).get_or_insert_with(|| Arc::new(OsFileSystem));
+    let installation = open_installation(file_system.clone(), config_path, &config)?;
+    let create_successor =
+        (hooks.create_successor).get_or_insert_with(|| Box::new(create_successor));
+    installation.run_selected_program(create_successor, &shutdown)?;
     activate_epoch_key(&config)?;
     let keys = ReplicaKeys::load(&config.key_file)?;
     let cluster = load_cluster(&config, &keys, &shutdown)?;
     cluster.check_diversity()?;
-    let mut threads = ThreadGroup::new(shutdown);
-    start_threads(&mut threads, &config, &cluster, &keys, hooks)?;
-    threads.join_threads()?;
+    let mut threads = ThreadGroup::new(shutdown.clone());
+    let upgrader = start_threads(
+        &mut threads,
+        config_path,
+        &config,
+        &cluster,
+        &keys,
+        installation,
+        hooks,
+    )?;
+    let result = upgrader.run(&shutdown);
+    shutdown.request();
+    result.and(threads.join_threads())?;
     tracing::info!("replica has stopped");
     Ok(())
 }
@@ -92,6 +115,7 @@ fn recover_state(
     cluster: &ClusterConfig,
     file_system: Arc<dyn FileSystem>,
     wall_clock: &WallClock,
+    last_upgrade: Option<&LastUpgrade>,
 ) -> Result<(WriteAheadLog, SnapshotStore, StartState)> {
     let identity = get_storage_identity(cluster, config.replica_index);
     let mut directory = DataDirectory::open(file_system, &config.data_directory, identity)?;
@@ -112,6 +136,7 @@ fn recover_state(
         has_version_1_genesis: !records.iter().any(LogRecord::follows_first_period)
             && read_snapshot_version(&cluster.load_genesis()?) == Some(1),
         older_snapshots: load_older_snapshots(&store, snapshot.checkpoint.batch.height)?,
+        upgrade: create_upgrade_start(last_upgrade, &snapshot, cluster.epoch),
         snapshot: Some(snapshot),
         records,
         restart_nonce: rand::random(),
@@ -122,11 +147,13 @@ fn recover_state(
 
 fn start_threads(
     threads: &mut ThreadGroup,
+    config_path: &Path,
     config: &ReplicaConfig,
     cluster: &ClusterConfig,
     keys: &ReplicaKeys,
+    installation: Installation,
     hooks: Hooks,
-) -> Result<()> {
+) -> Result<Upgrader> {
     let replica = config.replica_index;
     let entry = cluster.get_replica(replica);
     let mut implementation = Implementation::find(&entry.implementation).with_context(|| {
@@ -141,26 +168,36 @@ fn start_threads(
     let authority_configuration = cluster.load_initial_configuration()?;
     let max_connection_count = reserve_connections(config.devices.max_connection_count);
     let public_key = keys.to_signing_key().public_key();
+    let file_system = hooks.file_system.expect("run_replica() sets it");
+    let last_upgrade = import_pending_upgrade(
+        &installation,
+        file_system.clone(),
+        &config.data_directory,
+        get_storage_identity(cluster, replica),
+    )?;
     // This reads the data directory, so it precedes the lock that `recover_state` keeps.
     let schedule = KeySchedule::new(load_chain(config, cluster, public_key));
     let wall_clock = WallClock(hooks.adjust_wall_clock);
     let (log, snapshot_store, start) = recover_state(
         config,
         cluster,
-        hooks.file_system.unwrap_or_else(|| Arc::new(OsFileSystem)),
+        file_system,
         &wall_clock,
+        last_upgrade.as_ref(),
     )?;
 
     let bind = |name: &str, configured: Option<_>, published| {
         let address = configured.unwrap_or(published);
-        bind_listener(address).with_context(|| format!("cannot listen on {name} address {address}"))
+        take_inherited_listener(address)
+            .map_or_else(|| bind_listener(address), Ok)
+            .with_context(|| format!("cannot listen on {name} address {address}"))
     };
     let device_listener = bind("device", config.listen.device, entry.addresses.device)?;
     let follower_listener = bind("follower", config.listen.follower, entry.addresses.follower)?;
     let http_listener = bind("http", config.listen.http, entry.addresses.http)?;
     let device_thread_count = config.devices.choose_thread_count(&cluster.roster);
     tracing::info!(
-        %replica, cluster_id = %cluster.cluster_id, epoch = cluster.epoch, implementation = entry.implementation,
+        %replica, version = env!("CARGO_PKG_VERSION"), cluster_id = %cluster.cluster_id, epoch = cluster.epoch, implementation = entry.implementation,
         device_thread_count, max_connection_count, http = %http_listener.local_addr()?, "replica is starting"
     );
 
@@ -191,6 +228,34 @@ fn start_threads(
         Arc::clone(&metrics),
     ));
 
+    let certificate = last_upgrade.map(|it| it.certificate);
+    let upgrade_number = certificate.as_ref().map_or(0, |it| it.statement.number);
+    status.update_upgrade(|status| status.number = upgrade_number);
+    let report = SharedUpgradeReport::default();
+    report.update_report(|report| report.certificate = certificate);
+    let (upgrade_channels, channels) = create_channels();
+    let trials = TrialThread {
+        config_path: config_path.to_owned(),
+        cluster: cluster.clone(),
+        identity: identity.clone(),
+        programs: installation.programs.clone(),
+        snapshots: snapshot_store.clone(),
+        schedule: schedule.clone(),
+        report: report.clone(),
+        status: status.clone(),
+    };
+    threads.spawn_thread("trial", |shutdown| trials.run(shutdown))?;
+    let upgrader = Upgrader {
+        replica,
+        installation,
+        create_successor: hooks.create_successor.expect("run_replica() sets it"),
+        channels,
+        device_listener: device_listener.as_fd().try_clone_to_owned()?,
+        report: report.clone(),
+        snapshots: snapshot_store.clone(),
+        status: status.clone(),
+    };
+
     // Half of it holds about one input of every device, which is 2 s of traffic.
     let inbox_bytes = (cluster.roster.device_count() as usize * 48).clamp(4 << 20, 64 << 20);
     let shared = DeviceShared {
@@ -207,7 +272,8 @@ fn start_threads(
     let mut mailboxes = Vec::new();
     for index in 0..device_thread_count {
         let endpoint = DeviceEndpoint::new(identity.clone(), keys.master_secret, index)
-            .with_key_table(Arc::clone(&key_table));
+            .with_key_table(Arc::clone(&key_table))
+            .with_upgrade_report(report.clone());
         let thread = DeviceThread::new(
             shared.clone(),
             endpoint,
@@ -241,6 +307,7 @@ fn start_threads(
     let endpoint = PeerEndpoint {
         cluster,
         replica,
+        upgrade_number,
         signing_seed: keys.signing_seed,
         listen_address: config.listen.peer.unwrap_or(entry.addresses.peer),
         dial_addresses: std::array::from_fn(get_dial_address),
@@ -370,11 +437,13 @@ fn start_threads(
         follower_requests,
         status,
         archive,
+        upgrade_channels,
         pending_prunes: Default::default(),
     };
     threads.spawn_thread("ordering", |shutdown| {
         ordering.run(hooks.peer_interceptor, shutdown)
-    })
+    })?;
+    Ok(upgrader)
 }
 
 #[cfg(test)]
@@ -395,7 +464,7 @@ mod tests {
                 .resolve_paths(&directory.path().join("replica.toml"));
             let wall_clock = WallClock(Hooks::default().adjust_wall_clock);
             let (_, _, start) =
-                recover_state(&config, cluster, Arc::new(OsFileSystem), &wall_clock).unwrap();
+                recover_state(&config, cluster, Arc::new(OsFileSystem), &wall_clock, None).unwrap();
             assert_eq!(start.has_version_1_genesis, expected);
         }
     }

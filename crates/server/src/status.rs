@@ -5,6 +5,7 @@ mod backlog;
 mod tests;
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -14,7 +15,7 @@ use parking_lot::Mutex;
 use vumara_config::ClusterConfig;
 use vumara_consensus::{NodeStatus, Phase};
 use vumara_protocol::{REPLICA_COUNT, ReplicaId};
-use vumara_service::{Alarm, ReplicaStatus};
+use vumara_service::{Alarm, ReplicaStatus, UpgradeStatus};
 
 use self::backlog::Backlog;
 pub(crate) use self::backlog::Progress;
@@ -58,6 +59,7 @@ pub(crate) struct StatusBoard {
     /// By [`MonitoredThread`], the iterations of its loop, and the one in progress.
     iterations: [(AtomicU64, Mutex<Backlog>); 2],
     is_replying: AtomicBool,
+    upgrade: Mutex<UpgradeStatus>,
     archive: OnceLock<Arc<Archive>>,
     metrics: Arc<Metrics>,
 }
@@ -85,6 +87,7 @@ impl StatusBoard {
             inclusion_backlog: Mutex::default(),
             iterations: Default::default(),
             is_replying: AtomicBool::new(false),
+            upgrade: Mutex::default(),
             archive: OnceLock::new(),
             metrics,
         }
@@ -171,6 +174,14 @@ impl StatusBoard {
         *self.cluster.lock() = cluster;
     }
 
+    pub fn get_device_address(&self, replica: ReplicaId) -> SocketAddr {
+        self.cluster.lock().get_replica(replica).addresses.device
+    }
+
+    pub fn update_upgrade(&self, update: impl FnOnce(&mut UpgradeStatus)) {
+        update(&mut self.upgrade.lock());
+    }
+
     pub fn set_archive(&self, archive: Arc<Archive>) {
         _ = self.archive.set(archive);
     }
@@ -217,6 +228,7 @@ impl StatusBoard {
             epoch: cluster.epoch,
             configuration_number: cluster.number(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
+            upgrade: self.upgrade.lock().clone(),
             implementation: cluster.get_replica(self.replica).implementation.clone(),
             uptime_ms: self.started_at.elapsed().as_millis() as u64,
             is_ready: node.phase == Phase::Voting && is_replying && is_current,

@@ -21,6 +21,7 @@ fn create_identity(cluster: &TestCluster, replica: ReplicaId) -> Identity {
 fn create_reports(cluster: &TestCluster) -> Vec<ReplicaStatus> {
     let create_report = |replica| {
         let start = StartState {
+            upgrade: Default::default(),
             has_version_1_genesis: false,
             snapshot: None,
             records: Vec::new(),

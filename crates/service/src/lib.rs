@@ -12,6 +12,7 @@ mod statements;
 mod status;
 mod summary;
 mod system;
+pub mod upgrade;
 
 pub use lifecycle::{Shutdown, ThreadGroup};
 pub use links::{fetch_links, fetch_links_from};
@@ -19,7 +20,7 @@ pub use listener::{accept_connection, accept_connections};
 pub use logging::{LogFormat, LogGuard, count_dropped_log_lines, install_logger, write_last_line};
 pub use run_codec::{decode_run, encode_run};
 pub use statements::fetch_statements;
-pub use status::{Alarm, ReplicaStatus, fetch_status};
+pub use status::{Alarm, ReplicaStatus, TrialStatus, UpgradeStatus, fetch_status};
 pub use summary::{ClusterSummary, ReplicaReport, ReplicaSummary};
 pub use system::{disable_core_dumps, read_available_bytes};
 

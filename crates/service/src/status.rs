@@ -6,7 +6,9 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use vumara_consensus::NodeStatus;
-use vumara_protocol::{ClusterId, ReplicaId};
+use vumara_protocol::{ClusterId, Digest, Release, ReplicaId};
+
+use crate::upgrade::FileStamp;
 
 const MAX_STATUS_BYTES: u64 = 1 << 20;
 
@@ -56,6 +58,31 @@ impl Alarm {
     }
 }
 
+/// The outcome of a staged program's trial.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrialStatus {
+    /// The program.
+    pub program_digest: Digest,
+    /// Identifies the copy that was tried.
+    pub file_stamp: FileStamp,
+    /// The configuration that it was tried on.
+    pub configuration_number: u32,
+    /// What the replica has signed, or the cause of the failure.
+    pub result: Result<Release, String>,
+}
+
+/// A replica's past and possible upgrades.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct UpgradeStatus {
+    /// The configuration number of the upgrade that started its release, or 0 if the epoch has had none.
+    pub number: u32,
+    /// The program that the cluster has upgraded to, while it is not staged here.
+    pub missing_program: Option<Digest>,
+    /// The staged programs that have had their trial.
+    pub trials: Vec<TrialStatus>,
+}
+
 /// One replica's own, unauthenticated report. A faulty replica can report anything.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
@@ -70,6 +97,9 @@ pub struct ReplicaStatus {
     pub configuration_number: u32,
     /// The version of its program.
     pub version: String,
+    /// Its staged programs.
+    #[serde(default)]
+    pub upgrade: UpgradeStatus,
     /// The movement-authority implementation that it runs.
     pub implementation: String,
     /// The time since it started.

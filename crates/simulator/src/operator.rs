@@ -189,6 +189,7 @@ impl World {
             amendment,
             layout,
             added_guest_count: 0,
+            upgrade: None,
         });
     }
 

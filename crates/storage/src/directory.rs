@@ -7,7 +7,7 @@ use crate::error::{IoContext, ReadError};
 use crate::pacer::SyncPacer;
 use crate::{
     FileSystem, Identity, LockGuard, LogOptions, LogRecord, SnapshotStore, StorageError,
-    WriteAheadLog, log, snapshot,
+    WriteAheadLog, log, snapshot, upgrade,
 };
 
 const METADATA_NAME: &str = "metadata";
@@ -55,17 +55,7 @@ impl DataDirectory {
         path: &Path,
         identity: Identity,
     ) -> Result<Self, StorageError> {
-        file_system
-            .create_directory(path)
-            .describe_failure("create", path)?;
-        let lock = lock_directory(&*file_system, path)?;
-        let volume = Arc::new(Volume {
-            file_system,
-            path: path.to_owned(),
-            identity,
-            pacer: SyncPacer::default(),
-            _lock: lock,
-        });
+        let volume = lock_volume(file_system, path, identity)?;
         let mut names = volume.list_names()?;
         names.retain(|name| is_storage_file(name));
         let metadata_loss = match check_metadata(&volume) {
@@ -85,6 +75,30 @@ impl DataDirectory {
         })
     }
 
+    /// Locks a directory that has a pending [`crate::UpgradeFile`], and deletes the outgoing
+    /// release's files, whatever their format. Continue with [`Self::create_log`].
+    pub fn clear_for_upgrade(
+        file_system: Arc<dyn FileSystem>,
+        path: &Path,
+        identity: Identity,
+    ) -> Result<Self, StorageError> {
+        let volume = lock_volume(file_system, path, identity)?;
+        let names = volume.list_names()?;
+        if !names.iter().any(|name| name == upgrade::PENDING_NAME) {
+            // Another process had the lock, and has completed the record.
+            let path = path.to_owned();
+            return Err(StorageError::Locked { path });
+        }
+        // The record must be durable before the files that it replaces are gone.
+        volume.sync_names()?;
+        (names.iter().filter(|name| is_storage_file(name)))
+            .try_for_each(|name| volume.remove_file(name))?;
+        Ok(Self {
+            volume,
+            metadata_loss: Some(LogLoss::Empty),
+        })
+    }
+
     /// Creates the directory of a replica of a new cluster or epoch, with an intact, empty log.
     pub fn initialize(
         file_system: Arc<dyn FileSystem>,
@@ -98,7 +112,7 @@ impl DataDirectory {
                 path: path.to_owned(),
             });
         }
-        log::create_log(&directory.volume, options, None)?;
+        log::create_log(&directory.volume, options, 0, &[])?;
         directory.write_metadata()?;
         Ok(directory)
     }
@@ -124,14 +138,24 @@ impl DataDirectory {
         tick: u64,
         record: &[u8],
     ) -> Result<WriteAheadLog, StorageError> {
-        log::create_log(&self.volume, options, Some((tick, record)))?;
-        self.write_metadata()?;
+        self.create_log(options, tick, &[record])?;
         match self.open_log(options)? {
             LogState::Intact { log, .. } => Ok(log),
             LogState::Lost(loss) => Err(StorageError::LogFailed {
                 cause: loss.to_string(),
             }),
         }
+    }
+
+    /// Like [`Self::replace_log`] with several `records`, but does not open the log.
+    pub fn create_log(
+        &mut self,
+        options: LogOptions,
+        tick: u64,
+        records: &[&[u8]],
+    ) -> Result<(), StorageError> {
+        log::create_log(&self.volume, options, tick, records)?;
+        self.write_metadata()
     }
 
     /// Returns a handle to the snapshots, which may be used from another thread.
@@ -144,6 +168,24 @@ impl DataDirectory {
         self.metadata_loss = None;
         Ok(())
     }
+}
+
+fn lock_volume(
+    file_system: Arc<dyn FileSystem>,
+    path: &Path,
+    identity: Identity,
+) -> Result<Arc<Volume>, StorageError> {
+    file_system
+        .create_directory(path)
+        .describe_failure("create", path)?;
+    let lock = lock_directory(&*file_system, path)?;
+    Ok(Arc::new(Volume {
+        file_system,
+        path: path.to_owned(),
+        identity,
+        pacer: SyncPacer::default(),
+        _lock: lock,
+    }))
 }
 
 pub(crate) fn lock_directory(

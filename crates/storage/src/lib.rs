@@ -13,6 +13,7 @@ mod log;
 mod pacer;
 mod salvage;
 mod snapshot;
+mod upgrade;
 
 pub use directory::{DataDirectory, LogLoss, LogState};
 pub use error::StorageError;
@@ -21,3 +22,4 @@ pub use identity::{FORMAT_VERSION, Identity};
 pub use log::{FILL_BYTE, LogOptions, LogRecord, SECTOR_BYTES, WriteAheadLog};
 pub use salvage::Salvage;
 pub use snapshot::{SnapshotStore, StoredSnapshot};
+pub use upgrade::{StoredUpgrade, UpgradeFile};

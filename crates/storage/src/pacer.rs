@@ -22,6 +22,7 @@ struct Gap {
 struct PacerState {
     /// False without a running log, so that start-up and offline tools are never delayed.
     is_enabled: bool,
+    is_stopped: bool,
     gap: Option<Gap>,
 }
 
@@ -35,7 +36,10 @@ impl PacerState {
 
     /// Returns the time until which a background sync must wait at most, if it must wait.
     fn find_deadline(&self) -> Option<Instant> {
-        let gap = self.gap.as_ref().filter(|_| self.is_enabled)?;
+        let gap = self
+            .gap
+            .as_ref()
+            .filter(|_| self.is_enabled && !self.is_stopped)?;
         (gap.remaining_bytes > 0 && Instant::now() < gap.deadline).then_some(gap.deadline)
     }
 }
@@ -57,6 +61,12 @@ impl SyncPacer {
         if state.find_deadline().is_none() {
             self.has_gap_ended.notify_all();
         }
+    }
+
+    /// Lets every later sync begin at once.
+    pub fn stop_pacing(&self) {
+        self.state.lock().is_stopped = true;
+        self.has_gap_ended.notify_all();
     }
 
     /// Keeps the first sync of a snapshot apart from the log's sync for the same checkpoint.

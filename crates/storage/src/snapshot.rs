@@ -45,6 +45,11 @@ impl SnapshotStore {
             .write_versioned_envelope(&name, self.volume.derive_seed(&name), version, parts)
     }
 
+    /// Stops delaying syncs on a slow disk, because devices will wait for the next snapshot.
+    pub fn stop_pacing(&self) {
+        self.volume.pacer.stop_pacing();
+    }
+
     /// Returns the heights of all snapshot files, valid or not, in ascending order.
     pub fn list_heights(&self) -> Result<Vec<u64>, StorageError> {
         Ok(self

@@ -20,6 +20,7 @@ pub fn format_difference(
 ) -> String {
     let (number, digest) = (change.amendment.number, change.compute_digest());
     let mut lines = vec![format!("Change {digest} leads to configuration {number}:")];
+    lines.extend(change.upgrade.iter().flat_map(super::release::list_lines));
     let difference = &change.layout;
     lines.extend(
         (difference.retired_blocks.iter())

@@ -3,6 +3,7 @@
 mod difference;
 mod network;
 mod prepare;
+mod release;
 mod restrictions;
 mod track;
 
@@ -32,7 +33,7 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Write a change of the layout, the roster, the parameters or one replica, and show it. Offline
+    /// Write a change of the layout, the roster, the parameters, one replica or the release, and show it
     Prepare(Box<prepare::Arguments>),
     /// Check a prepared change, and show its difference. Offline
     Show {

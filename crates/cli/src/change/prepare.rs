@@ -57,6 +57,8 @@ pub struct Arguments {
     /// Its new implementation
     #[arg(long, value_name = "NAME", group = "replica_fields")]
     implementation: Option<String>,
+    #[command(flatten)]
+    upgrade: super::release::Arguments,
     /// The file to create
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -105,6 +107,7 @@ pub fn run(config: &ClusterConfig, arguments: Arguments) -> Result<()> {
             layout.apply_changes([&change.layout])?,
         )?;
     }
+    change.upgrade = arguments.upgrade.prepare_upgrade(config)?;
     change.added_guest_count = arguments.add_guest_dispatchers;
     let amendment = &mut change.amendment;
     let [_, train_count, dispatcher_count] = &mut amendment.device_counts;

@@ -177,6 +177,10 @@ impl Checkpoints {
             .find(|image| image.checkpoint.root == *root)
     }
 
+    pub(crate) fn find_image_at_tick(&self, tick: u64) -> Option<&Arc<SnapshotImage>> {
+        (self.images.values().map(|held| &held.image)).find(|it| it.checkpoint.batch.view == tick)
+    }
+
     pub(crate) fn retain_served_image(&mut self, now: Micros, peer: ReplicaId, root: &Digest) {
         if let Some(image) = self.find_image(root).cloned() {
             self.served_images[peer.index()] = Some((image, now + SERVING_GRACE));

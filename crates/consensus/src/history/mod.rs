@@ -223,7 +223,9 @@ impl History {
                 self.snapshot_height = self.snapshot_height.max(image.checkpoint.batch.height);
                 self.unsigned_images.push(image);
             }
-            ExecutionEvent::Relay(..) | ExecutionEvent::LinkSigned(_) => {}
+            ExecutionEvent::Relay(..)
+            | ExecutionEvent::LinkSigned(_)
+            | ExecutionEvent::UpgradeScheduled(_) => {}
             ExecutionEvent::Failed { height, reason } => {
                 // A failure is reported before the restore that follows it, unless the restore failed.
                 let is_restore_failure = execution.pending_restore_count > 0

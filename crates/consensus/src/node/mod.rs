@@ -12,8 +12,11 @@ mod serving_tests;
 #[cfg(test)]
 mod signature_budget_tests;
 mod ticking;
+mod upgrading;
 #[cfg(test)]
 mod vote_lifetime_tests;
+
+pub use upgrading::{UpgradeExport, UpgradeStart};
 
 use crate::clocks::{HeightAges, WallClock};
 use crate::confirmation::Confirmations;
@@ -36,8 +39,10 @@ use crate::tick_table::TickTable;
 use crate::timing::{FIRST_TICK, WINDOW_TICKS};
 use crate::{Action, ExecutionEvent, Limits, LogRecord, Micros, Reservation, Settings, StartState};
 use std::sync::Arc;
+use upgrading::Upgrades;
 use vumara_protocol::{
-    BatchId, Certificate, Identity, InputList, LinkSignature, REPLICA_COUNT, Statement,
+    BatchId, Certificate, Identity, InputList, LinkSignature, REPLICA_COUNT, SnapshotImage,
+    Statement,
 };
 
 /// How far the replica has come with each of its recurring tasks.
@@ -110,6 +115,7 @@ pub struct Node {
     /// See [`crate::message::InputSet::predecessor`].
     predecessor: Option<Certificate>,
     first_batch_budget: FirstBatchBudget,
+    upgrades: Upgrades,
     cursors: Cursors,
 }
 
@@ -127,11 +133,17 @@ fn find_reservation(records: &[LogRecord]) -> Reservation {
 
 impl Node {
     /// Creates the node of a replica that starts at time `now`.
-    pub fn new(identity: Identity, settings: Settings, start: StartState, now: Micros) -> Self {
+    pub fn new(identity: Identity, settings: Settings, mut start: StartState, now: Micros) -> Self {
         let (own, roster) = (identity.replica, identity.cluster.roster);
         let limits = Limits::new(&roster);
         let mut outbox = Outbox::new(own);
-        let reservation = find_reservation(&start.records);
+        let mut reservation = find_reservation(&start.records);
+        if let Some(last_batch) = start.upgrade.last_batch {
+            reservation.base = reservation.base.max(last_batch);
+            let is_outdated = |image: &SnapshotImage| image.checkpoint.batch.view < last_batch.view;
+            start.snapshot.take_if(|image| is_outdated(image));
+            start.older_snapshots.retain(|image| !is_outdated(image));
+        }
         let statements = start.records.iter().flat_map(|record| match record {
             LogRecord::Statements(statements) => &statements[..],
             _ => &[],
@@ -180,6 +192,7 @@ impl Node {
             relay: RelayBudgets::new(),
             predecessor: None,
             first_batch_budget: FirstBatchBudget::new(reservation.horizon_tick),
+            upgrades: Upgrades::new(start.upgrade),
             cursors: Cursors {
                 created_at: now,
                 applied_at: now,
@@ -252,6 +265,7 @@ impl Node {
                 (self.relay).send_message(now, peer, message, &mut self.outbox)
             }
             ExecutionEvent::LinkSigned(signature) => self.link_signature = signature,
+            ExecutionEvent::UpgradeScheduled(upgrade) => self.upgrades.schedule_upgrade(upgrade),
             event => {
                 let is_snapshot = matches!(event, ExecutionEvent::SnapshotSynced(_));
                 (self.history).handle_execution_event(now, event, &mut self.outbox);
@@ -293,6 +307,7 @@ impl Node {
         self.advance_startup(now);
         self.repair_ticks(now, &live);
         self.extend_reservation(now);
+        self.advance_upgrade(now);
         self.measure_sync(now);
         self.outbox.wake_at(self.ticks.get_deadline());
         self.outbox.take_actions()

@@ -34,6 +34,7 @@ fn peer_exposes_an_unlogged_vote_that_overtook_a_logged_one() {
     let votes = [FIRST_TICK, FIRST_TICK + 1, FIRST_TICK + 2].map(sign_vote);
     for (logged_count, expected) in [(2, Phase::HistoryLost), (3, Phase::Starting)] {
         let start = StartState {
+            upgrade: Default::default(),
             has_version_1_genesis: false,
             snapshot: None,
             older_snapshots: Vec::new(),

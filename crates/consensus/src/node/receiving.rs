@@ -29,9 +29,9 @@ use vumara_protocol::{
 const REQUEST_COST_BYTES: usize = 1 << 10;
 
 /// The cause for which a peer is ignored.
-type Violation = &'static str;
+pub(super) type Violation = &'static str;
 
-fn require(condition: bool, violation: Violation) -> Result<(), Violation> {
+pub(super) fn require(condition: bool, violation: Violation) -> Result<(), Violation> {
     condition.then_some(()).ok_or(violation)
 }
 
@@ -118,6 +118,10 @@ impl Node {
             Message::Relay(message) => {
                 (self.relay).receive_message(now, sender, message, &mut self.outbox)
             }
+            Message::UpgradeVote(vote) => self.handle_upgrade_vote(now, sender, *vote)?,
+            Message::UpgradeCertificate(certificate) => {
+                self.handle_upgrade_certificate(now, sender, *certificate)?
+            }
             Message::Request(request) => self.answer_request(now, sender, &request),
             Message::Response(response) => self.handle_response(now, sender, response)?,
         }
@@ -135,7 +139,7 @@ impl Node {
     }
 
     /// Returns whether `peer` may cause `count` more verifications outside ticks.
-    fn charge_signatures(&mut self, now: Micros, peer: ReplicaId, count: usize) -> bool {
+    pub(super) fn charge_signatures(&mut self, now: Micros, peer: ReplicaId, count: usize) -> bool {
         self.peers[peer]
             .signature_budget
             .try_spend_tokens(now, count as u64)
@@ -432,6 +436,8 @@ impl Node {
         };
         let is_new = (self.history.checkpoints.certified)
             .is_none_or(|held| held.batch.height < checkpoint.batch.height)
+            // The previous release's votes name a state in its own format.
+            && checkpoint.batch.view > self.upgrades.previous_tick
             && !(self.identity.cluster.verifier).is_tick_obsolete(checkpoint.batch.view);
         // A proof can fail repeatedly, and certificates can use up `unknown_key_budget`, so it has its own limit.
         let due_at = &mut self.cursors.checkpoint_proof_at[sender.index()];

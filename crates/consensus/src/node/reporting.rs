@@ -61,6 +61,7 @@ impl Node {
         NodeStatus {
             phase: self.participation.get_phase(),
             tick: self.ledger.get_applied_tick(),
+            upgrade_tick: self.upgrades.get_last_tick(),
             included_tick: self.lister.included_tick,
             is_key_expired: self.is_key_expired(now),
             final_height: highest.height,

@@ -22,6 +22,7 @@ impl Server {
         let image = SnapshotImage::new(BatchId::default(), vec![0; CHUNK_BYTES]);
         let root = image.checkpoint.root;
         let start = StartState {
+            upgrade: Default::default(),
             has_version_1_genesis: false,
             snapshot: Some(Arc::new(image)),
             records: Vec::new(),

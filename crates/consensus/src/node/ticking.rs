@@ -183,6 +183,7 @@ impl Node {
         }
         (self.pace).record_voters(applied_tick, self.peers.find_voters(now));
         (self.pace).accelerate_through(self.history.find_last_key_change_tick());
+        (self.pace).accelerate_through(self.upgrades.get_last_tick().unwrap_or(0));
         self.cursors.is_idle = self.pace.is_idle(now, applied_tick);
         let waiting_time = self.get_waiting_time(now);
         self.lister.saturation.record_waiting_time(waiting_time);
@@ -349,6 +350,11 @@ impl Node {
             let is_complete = self.history.is_complete_through(tip_height);
             if is_complete {
                 self.participation.try_rejoin();
+                // Sets that were sent before a quorum has links would only be excluded.
+                let peer_count = self.peers.iter_heartbeats(now).count();
+                if self.upgrades.is_admitted && peer_count >= AGREEMENT_QUORUM - 1 {
+                    (self.participation).rejoin_after(self.upgrades.previous_tick);
+                }
             }
             let peers_tick = self.get_peers_applied_tick(now);
             let is_informed = now >= self.cursors.created_at + ANSWER_TIMEOUT
@@ -425,6 +431,7 @@ impl Node {
             .min(provable_tick + WINDOW_TICKS)
             .min(base_tick + MAX_UNCERTIFIED_TICKS)
             .min(self.get_max_budgeted_tick())
+            .min(self.upgrades.get_last_tick().unwrap_or(u64::MAX))
             .min(self.history.get_max_tick());
         let has_pruned = self.history.advance_checkpoints(now, &mut self.outbox);
         if let Some(checkpoint) = self.history.checkpoints.replicated {

@@ -227,6 +227,11 @@ impl Participation {
         }
     }
 
+    /// Rejoins above `tick`, above which the caller knows that no earlier process has signed.
+    pub(crate) fn rejoin_after(&mut self, tick: u64) {
+        self.rejoin_tick = Some(tick);
+    }
+
     /// Applies the start-up rule, and returns whether the replica has just resumed. A statement
     /// above `plausible_tick` is not yet taken as evidence of an old disk.
     pub fn advance_startup(

@@ -165,6 +165,13 @@ impl Connection {
                         self.answer_recovery_request(context.statements);
                     }
                 }
+                Some(DeviceFrame::UpgradeRequest) => {
+                    if self.admit_public_request()
+                        && let Some(output) = self.reserve_output()
+                    {
+                        context.upgrade_report.write_frame(output);
+                    }
+                }
                 Some(DeviceFrame::KeyRequest(request)) => {
                     if self.limiter.admit_key_request(request.iter_names().count())
                         && let Some(output) = self.reserve_output()

@@ -10,6 +10,7 @@ mod receive_context;
 mod seals;
 mod senders;
 mod statements;
+mod upgrade;
 
 pub use connection::ConnectionError;
 pub use rate_limit::{
@@ -19,6 +20,7 @@ pub use rate_limit::{
 pub use receive_context::EndpointStatistics;
 pub use senders::MAX_CONNECTIONS_PER_SENDER;
 pub use statements::ServedStatements;
+pub use upgrade::SharedUpgradeReport;
 
 use crate::{ConnectionId, Received};
 use connection::{Connection, IDLE_BUFFER_BYTES};
@@ -77,6 +79,7 @@ pub struct DeviceEndpoint {
     verifier: Verifier,
     link_frames: LinkFrames,
     statements: Arc<ServedStatements>,
+    upgrade_report: SharedUpgradeReport,
     connections: Connections,
     /// The connections that have held answers.
     holding_connections: Vec<ConnectionId>,
@@ -104,6 +107,7 @@ impl DeviceEndpoint {
             thread_index,
             link_frames: LinkFrames::default(),
             statements: Arc::default(),
+            upgrade_report: SharedUpgradeReport::default(),
             connections: Connections::default(),
             holding_connections: Vec::new(),
             group_buffer: InputList::default(),
@@ -175,6 +179,7 @@ impl DeviceEndpoint {
             verifier: &self.verifier,
             link_frames: &self.link_frames,
             statements: &self.statements,
+            upgrade_report: &self.upgrade_report,
             senders: &mut self.senders,
             received,
             group_buffer: &mut self.group_buffer,

@@ -48,6 +48,7 @@ pub(super) struct ReceiveContext<'a> {
     pub(super) verifier: &'a Verifier,
     pub(super) link_frames: &'a LinkFrames,
     pub(super) statements: &'a ServedStatements,
+    pub(super) upgrade_report: &'a super::SharedUpgradeReport,
     pub(super) senders: &'a mut SenderTable,
     pub(super) received: &'a mut Received,
     pub(super) group_buffer: &'a mut InputList,

@@ -41,6 +41,7 @@ impl Executor {
         self.check_failure();
         let state = self.state.take()?;
         self.is_executing = true;
+        let is_checkpoint = is_checkpoint || self.upgrade_tick == Some(batch.id().view);
         Some(BatchJob {
             state,
             batch,

@@ -92,6 +92,8 @@ pub struct Executor {
     /// The longest chain that any state has had.
     chain: Chain,
     retirement_tick: Option<u64>,
+    /// The last tick before the newest upgrade. A checkpoint follows its batch.
+    upgrade_tick: Option<u64>,
     /// The answer of the last [`ExecutionEvent::LinkSigned`].
     link_answer: Option<Answer>,
 }
@@ -122,6 +124,7 @@ impl Executor {
             is_reply_enabled: false,
             chain: Chain::new(identity.cluster.clone()),
             retirement_tick: None,
+            upgrade_tick: None,
             link_answer: None,
             replies: Replies::new(identity),
             notifier: Notifier::default(),

@@ -50,6 +50,10 @@ impl Executor {
                 outbox.chain = Some(self.chain.clone());
             }
             self.retirement_tick = find_retirement_tick(identity, &self.chain);
+            if let Some(upgrade) = state.change_log().find_last_upgrade(identity.cluster.epoch) {
+                self.upgrade_tick = Some(upgrade.last_tick);
+                (self.output.events).push(ExecutionEvent::UpgradeScheduled(upgrade));
+            }
             let name = (self.chain.iter_links().rev())
                 .filter_map(|link| link.amendment.replica.as_ref())
                 .filter(|replica| replica.index == identity.replica)

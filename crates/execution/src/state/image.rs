@@ -35,7 +35,7 @@ use vumara_protocol::{
     SnapshotImage,
 };
 
-const FORMAT_VERSION: u8 = 4;
+pub(super) const FORMAT_VERSION: u8 = 4;
 const GENERATION_FLAG: u8 = 1 << 5;
 const OPEN_FLAG: u8 = 1 << 6;
 /// A little more than the size of a whole image, with one train per 15 sensors.

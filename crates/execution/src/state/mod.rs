@@ -4,6 +4,7 @@ mod batch;
 mod checkpoint;
 mod clock;
 mod closure;
+mod conversion;
 mod current;
 mod image;
 mod reconfiguration;
@@ -13,6 +14,7 @@ pub(crate) mod table;
 
 pub use batch::ExecutedBatch;
 pub use checkpoint::CheckpointJob;
+pub use conversion::{STATE_VERSIONS, export_snapshot, import_snapshot};
 pub use image::{
     create_genesis, read_snapshot_chain, read_snapshot_changes, read_snapshot_version,
     replace_snapshot_changes,

@@ -113,6 +113,7 @@ impl Fixture {
             amendment,
             layout,
             added_guest_count: 0,
+            upgrade: None,
         }
     }
 

@@ -230,6 +230,7 @@ impl Service {
             amendment: self.create_link(parameters).amendment,
             layout: Default::default(),
             added_guest_count: 0,
+            upgrade: None,
         };
         let payload = ClusterCommand::split_change(&change)[0].encode();
         let inputs = (0..self.header.roster.dispatcher_count).filter_map(|index| {

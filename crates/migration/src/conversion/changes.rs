@@ -37,6 +37,7 @@ fn convert_log(
             amendment: convert_amendment(&change.amendment),
             layout: convert_layout_change(&change.layout),
             added_guest_count: 0,
+            upgrade: None,
         };
         if let Some(replacements) = replacements.next() {
             change.layout.successions =

@@ -188,6 +188,7 @@ fn shows_the_layout_of_an_unpublished_change() {
                 amendment,
                 layout,
                 added_guest_count: 0,
+                upgrade: None,
             },
         );
         layout_digest
@@ -207,6 +208,7 @@ fn starts_no_segment_with_the_old_key_of_an_unpublished_link() {
             amendment: create_amendment(&script.chain),
             layout: Default::default(),
             added_guest_count: 0,
+            upgrade: None,
         };
         apply_unpublished_change(&mut script.chain, &change);
         script.retained_height = 11;
@@ -255,6 +257,7 @@ fn start_replicas_with_new_key(publication_height: Option<u64>) -> Arc<RwLock<Sc
             amendment: create_amendment(chain),
             layout: Default::default(),
             added_guest_count: 0,
+            upgrade: None,
         };
         apply_unpublished_change(chain, &change);
         let (image, cluster) = (&chain.images[&LAST_HEIGHT], chain.config.to_cluster());

@@ -36,6 +36,10 @@ pub enum SignatureDomain {
     TickStatement = 16,
     /// A statement of the recovery keys. No replica signs it.
     RecoveryStatement = 32,
+    /// A [`crate::TrialStatement`].
+    Trial = 40,
+    /// An [`crate::UpgradeStatement`].
+    Upgrade = 41,
 }
 
 /// An Ed25519 signature.
@@ -114,7 +118,7 @@ pub trait Verifier: Send + Sync {
         false
     }
 
-    /// Returns whether executing a command with `payload` may replace a key.
+    /// Returns whether executing a command with `payload` may replace a key or schedule an upgrade.
     fn may_replace_key(&self, _payload: &[u8]) -> bool {
         false
     }

@@ -87,6 +87,7 @@ impl Fixture {
             amendment: self.create_amendment(),
             layout: Default::default(),
             added_guest_count: 0,
+            upgrade: None,
         };
         let tag = vumara_protocol::get_layout_tag(&self.cluster.config.layout_digest.0);
         let command = ClusterCommand::split_change(&change).remove(0).encode();

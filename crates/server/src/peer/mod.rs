@@ -49,6 +49,8 @@ pub enum LinkUpdate {
 pub(crate) struct PeerEndpoint<'a> {
     pub cluster: &'a ClusterConfig,
     pub replica: ReplicaId,
+    /// Replicas before and after an upgrade do not connect, even if their programs could.
+    pub upgrade_number: u32,
     pub signing_seed: [u8; 32],
     pub listen_address: SocketAddr,
     pub dial_addresses: [SocketAddr; REPLICA_COUNT],
@@ -81,8 +83,8 @@ impl PeerLinks {
             signing_seed: endpoint.signing_seed,
             public_keys: cluster.get_public_keys(),
             protocol: format!(
-                "vumara/{PEER_PROTOCOL_VERSION}/{}/{}",
-                cluster.cluster_id, cluster.epoch
+                "vumara/{PEER_PROTOCOL_VERSION}/{}/{}/{}",
+                cluster.cluster_id, cluster.epoch, endpoint.upgrade_number
             ),
         };
         let (addresses, max_bytes) = (endpoint.dial_addresses, endpoint.max_message_bytes);

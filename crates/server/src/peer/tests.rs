@@ -54,6 +54,7 @@ impl Fixture {
         dial_addresses: [SocketAddr; REPLICA_COUNT],
     ) -> Result<Endpoint> {
         let endpoint = PeerEndpoint {
+            upgrade_number: 0,
             cluster: &self.cluster.config,
             replica: get_id(index),
             signing_seed: self.cluster.load_keys(get_id(index)).signing_seed,

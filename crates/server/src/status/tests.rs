@@ -22,6 +22,7 @@ impl Fixture {
             signer: Arc::new(cluster.load_keys(replica).to_signing_key()),
         };
         let start = StartState {
+            upgrade: Default::default(),
             has_version_1_genesis: false,
             snapshot: None,
             records: Vec::new(),

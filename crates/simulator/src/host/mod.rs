@@ -126,6 +126,7 @@ impl Host {
         let mut snapshots = self.disk.snapshots.values();
         let snapshot = snapshots.next_back();
         let start = StartState {
+            upgrade: Default::default(),
             has_version_1_genesis: world.config.has_version_1_genesis
                 && !world.config.faulty.contains(replica),
             snapshot: Some(snapshot.unwrap_or(&deployment.genesis).clone()),

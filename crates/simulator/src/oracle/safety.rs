@@ -236,7 +236,8 @@ impl World {
             }
             ExecutionEvent::Restored(_)
             | ExecutionEvent::Relay(..)
-            | ExecutionEvent::LinkSigned(_) => {}
+            | ExecutionEvent::LinkSigned(_)
+            | ExecutionEvent::UpgradeScheduled(_) => {}
         }
     }
 

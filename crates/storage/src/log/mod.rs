@@ -268,7 +268,8 @@ pub(crate) fn has_valid_manifest(volume: &Volume) -> bool {
 pub(crate) fn create_log(
     volume: &Volume,
     options: LogOptions,
-    first_record: Option<(u64, &[u8])>,
+    tick: u64,
+    records: &[&[u8]],
 ) -> Result<(), StorageError> {
     let names = volume.list_names()?;
     let is_set_aside = |name: &&String| name.strip_prefix(CORRUPT_PREFIX).is_some_and(is_log_file);
@@ -296,7 +297,7 @@ pub(crate) fn create_log(
         stored_version: crate::FORMAT_VERSION,
     };
     let mut buffer = WriteBuffer::default();
-    if let Some((tick, record)) = first_record {
+    for record in records {
         buffer.append_record(tick, record);
     }
     let mut pieces = buffer

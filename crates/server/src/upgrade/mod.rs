@@ -1,0 +1,212 @@
+//! Takes a replica from one release to the next. `docs/upgrades.md` has the procedure.
+//!
+//! This module runs on the main thread, which waits for the node's export and then executes the
+//! incoming program. To the other threads that is a crash, which they survive at any point.
+
+mod import;
+mod trial;
+
+use std::os::fd::{AsFd, OwnedFd};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use vumara_config::ClusterConfig;
+use vumara_consensus::timing::WINDOW_TICKS;
+use vumara_consensus::{Micros, Node, UpgradeExport};
+use vumara_execution::{SharedUpgradeReport, export_snapshot};
+use vumara_protocol::{REPLICA_COUNT, ReplicaId, UpgradeCertificate};
+use vumara_service::Shutdown;
+use vumara_service::upgrade::{
+    CreateSuccessor, Installation, Predecessor, UpgradeRecord, execute_program,
+    fetch_upgrade_report, report_missing_program,
+};
+use vumara_storage::{FileSystem, SnapshotStore};
+
+use crate::ReplicaConfig;
+use crate::persistence::get_storage_identity;
+use crate::status::StatusBoard;
+pub use import::{LastUpgrade, import_pending_upgrade};
+pub(crate) use import::{create_upgrade_start, take_inherited_listener};
+pub(crate) use trial::TrialThread;
+pub use trial::{ProgramDescription, try_state};
+
+/// Also the time between two requests for the certificate near the last tick.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The time between two such requests by a replica that may have missed the whole upgrade.
+const FETCH_INTERVAL: Duration = Duration::from_millis(500);
+/// A replica that has applied no tick for this long may have been left in an ended release.
+const STALL_TIMEOUT_MS: u64 = 250;
+
+/// Returns the installation of the replica whose file `config_path` has `config`.
+pub fn open_installation(
+    file_system: Arc<dyn FileSystem>,
+    config_path: &Path,
+    config: &ReplicaConfig,
+) -> Result<Installation> {
+    let cluster = ClusterConfig::load_initial(&config.cluster_file)?;
+    Ok(Installation::new(
+        file_system,
+        &config_path.with_file_name("."),
+        &config.data_directory,
+        get_storage_identity(&cluster, config.replica_index),
+    ))
+}
+
+/// The ordering thread's end of the channels to the [`Upgrader`].
+pub(crate) struct NodeChannels {
+    certificates: Receiver<UpgradeCertificate>,
+    exports: SyncSender<UpgradeExport>,
+}
+
+impl NodeChannels {
+    /// `archived_height` is the last batch that the archive has synced.
+    pub fn serve_node(&self, node: &mut Node, now: Micros, archived_height: u64) {
+        (self.certificates.try_iter()).for_each(|it| node.add_upgrade_certificate(now, it));
+        if let Some(export) = node.export_upgrade(now, archived_height) {
+            // The previous one is still waiting, or the replica is stopping.
+            _ = self.exports.try_send(export);
+        }
+    }
+}
+
+/// The other end.
+pub(crate) struct UpgraderChannels {
+    certificates: Sender<UpgradeCertificate>,
+    exports: Receiver<UpgradeExport>,
+}
+
+pub(crate) fn create_channels() -> (NodeChannels, UpgraderChannels) {
+    let (certificate_sender, certificates) = mpsc::channel();
+    let (export_sender, exports) = mpsc::sync_channel(1);
+    let node_channels = NodeChannels {
+        certificates,
+        exports: export_sender,
+    };
+    let upgrader_channels = UpgraderChannels {
+        certificates: certificate_sender,
+        exports,
+    };
+    (node_channels, upgrader_channels)
+}
+
+pub(crate) struct Upgrader {
+    pub replica: ReplicaId,
+    pub installation: Installation,
+    pub create_successor: Box<CreateSuccessor>,
+    pub channels: UpgraderChannels,
+    /// The successor gets it as its standard input, so that no device is refused in between.
+    pub device_listener: OwnedFd,
+    pub report: SharedUpgradeReport,
+    pub snapshots: SnapshotStore,
+    pub status: Arc<StatusBoard>,
+}
+
+impl Upgrader {
+    /// Returns at a shutdown or a failure.
+    pub fn run(self, shutdown: &Shutdown) -> Result<()> {
+        let mut fetchers: [Option<JoinHandle<()>>; REPLICA_COUNT] = Default::default();
+        let mut fetched_at = Instant::now();
+        while !shutdown.is_requested() {
+            match self.channels.exports.recv_timeout(POLL_INTERVAL) {
+                Ok(export) => {
+                    self.start_successor(export, shutdown)?;
+                    thread::sleep(POLL_INTERVAL);
+                }
+                Err(mpsc::RecvTimeoutError::Timeout) => {}
+                Err(mpsc::RecvTimeoutError::Disconnected) => break,
+            }
+            let status = self.status.get_status();
+            let is_ending = status.upgrade.missing_program.is_none()
+                && (status.node.upgrade_tick)
+                    .is_some_and(|it| status.node.tick + WINDOW_TICKS >= it);
+            let is_stalled = status.node.final_age_ms >= STALL_TIMEOUT_MS;
+            if is_ending {
+                self.snapshots.stop_pacing();
+            }
+            if is_ending && status.node.final_age_ms >= POLL_INTERVAL.as_millis() as u64
+                || is_stalled && fetched_at.elapsed() >= FETCH_INTERVAL
+            {
+                fetched_at = Instant::now();
+                for peer in ReplicaId::all().filter(|peer| *peer != self.replica) {
+                    self.start_fetch(peer, &mut fetchers[peer.index()])?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks `peer` for its certificate, unless `fetcher` still does. No peer may delay another.
+    fn start_fetch(&self, peer: ReplicaId, fetcher: &mut Option<JoinHandle<()>>) -> Result<()> {
+        if fetcher.as_ref().is_none_or(JoinHandle::is_finished) {
+            let address = self.status.get_device_address(peer);
+            let certificates = self.channels.certificates.clone();
+            *fetcher = Some(
+                thread::Builder::new()
+                    .name("upgrade".into())
+                    .spawn(move || {
+                        if let Ok(Some(certificate)) =
+                            fetch_upgrade_report(address).map(|it| it.certificate)
+                        {
+                            // The receiver is gone only during a shutdown.
+                            _ = certificates.send(certificate);
+                        }
+                    })?,
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns `Ok` if the program is not staged. The replica then keeps running, because its peers
+    /// may need its vote, its state or the certificate.
+    fn start_successor(&self, export: UpgradeExport, shutdown: &Shutdown) -> Result<()> {
+        let certificate = export.certificate;
+        let (release, number) = (
+            certificate.statement.release.clone(),
+            certificate.statement.number,
+        );
+        (self.report).update_report(|report| report.certificate = Some(certificate.clone()));
+        let Some(program) = self
+            .installation
+            .programs
+            .find_program(release.program_digest)
+        else {
+            self.status.update_upgrade(|status| {
+                if status.missing_program.replace(release.program_digest)
+                    != Some(release.program_digest)
+                {
+                    report_missing_program(release.program_digest);
+                }
+            });
+            return Ok(());
+        };
+        tracing::info!(
+            configuration_number = number, version = release.version, program_digest = %release.program_digest,
+            height = certificate.statement.checkpoint.batch.height, has_state = export.snapshot.is_some(),
+            "starting another release"
+        );
+        let snapshot = (export.snapshot.as_ref())
+            .map(|image| export_snapshot(image, release.state_version))
+            .transpose()?;
+        self.installation.write_record(&UpgradeRecord {
+            certificate,
+            is_history_lost: export.is_history_lost,
+            snapshot: snapshot.map(|image| image.bytes),
+            batches: (export.batches.iter().map(borsh::to_vec)).collect::<Result<_, _>>()?,
+        })?;
+        // The successor would not see a signal that has already arrived.
+        if shutdown.is_requested() {
+            return Ok(());
+        }
+        let mut command = (self.create_successor)(&program);
+        command.stdin(self.device_listener.as_fd().try_clone_to_owned()?);
+        let predecessor = match export.is_admitted {
+            true => Predecessor::Admitted,
+            false => Predecessor::Unadmitted,
+        };
+        Err(execute_program(command, predecessor))
+    }
+}

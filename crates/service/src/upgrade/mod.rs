@@ -1,0 +1,214 @@
+//! How a replica or an observer replaces its own program. `docs/upgrades.md` has the procedure.
+//!
+//! Two releases share everything here: the file names, the record and the environment variable.
+
+mod programs;
+
+use std::io::Write;
+use std::net::{SocketAddr, TcpStream};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{env, fs, io, thread};
+
+use anyhow::{Context, Error, Result, bail};
+use borsh::{BorshDeserialize, BorshSerialize};
+use vumara_config::{Visibility, replace_file};
+use vumara_protocol::frame::UPGRADE_REQUEST_FRAME;
+use vumara_protocol::{Digest, UpgradeCertificate, UpgradeReport};
+use vumara_storage::{FileSystem, Identity, UpgradeFile};
+
+use crate::Shutdown;
+use crate::device_port::receive_bytes;
+pub use programs::{FileStamp, MAX_PROGRAM_COUNT, ProgramStore, compute_running_digest};
+
+/// Set in a process that [`execute_program`] has started. The value is a [`Predecessor`].
+const PREDECESSOR_VARIABLE: &str = "VUMARA_UPGRADE";
+/// Holds the epoch, the upgrade's number and a program's digest.
+const PIN_FILE: &str = "pinned";
+/// For connecting to one replica, and for its response.
+const RESPONSE_TIMEOUT: Duration = Duration::from_millis(1_000);
+const STAGING_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Returns the command that runs a staged program in the role of this process.
+pub type CreateSuccessor = dyn Fn(&Path) -> Command + Send;
+
+/// What the outgoing program leaves for the incoming one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct UpgradeRecord {
+    /// A verified certificate.
+    pub certificate: UpgradeCertificate,
+    /// Whether the replica may have signed a later tick.
+    pub is_history_lost: bool,
+    /// The certified state, in the format that the certificate's release names.
+    pub snapshot: Option<Vec<u8>>,
+    /// The encoded batches before it that the archive may lack, oldest first.
+    pub batches: Vec<Vec<u8>>,
+}
+
+/// The program that ran in this process before the present one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Predecessor {
+    /// A replica that had passed the start-up rule.
+    Admitted,
+    /// Any other.
+    Unadmitted,
+}
+
+impl Predecessor {
+    /// Returns `None` in the program that a supervisor or a user has started.
+    pub fn read_environment() -> Option<Self> {
+        env::var_os(PREDECESSOR_VARIABLE).map(|value| match value == Self::Admitted.as_str() {
+            true => Self::Admitted,
+            false => Self::Unadmitted,
+        })
+    }
+
+    fn as_str(self) -> &'static str {
+        match self {
+            Self::Admitted => "admitted",
+            Self::Unadmitted => "unadmitted",
+        }
+    }
+}
+
+/// The default [`CreateSuccessor`], which passes this process's arguments on.
+pub fn create_successor(program: &Path) -> Command {
+    let mut command = Command::new(program);
+    command.args(env::args_os().skip(1));
+    command
+}
+
+/// Replaces this process with `command`, and returns only a failure. Call it on the main thread,
+/// whose priority and parent-death signal the successor then keeps.
+pub fn execute_program(mut command: Command, predecessor: Predecessor) -> Error {
+    let error = (command.env(PREDECESSOR_VARIABLE, predecessor.as_str())).exec();
+    Error::new(error).context(format!("cannot execute {:?}", command.get_program()))
+}
+
+/// The staged programs and the upgrade record of one replica or observer.
+pub struct Installation {
+    /// The staged programs.
+    pub programs: ProgramStore,
+    /// Holds an [`UpgradeRecord`].
+    pub file: UpgradeFile,
+    epoch: u32,
+}
+
+impl Installation {
+    /// `base_directory` is that of [`ProgramStore::new`]. It accesses no file.
+    pub fn new(
+        file_system: Arc<dyn FileSystem>,
+        base_directory: &Path,
+        record_directory: &Path,
+        identity: Identity,
+    ) -> Self {
+        Self {
+            programs: ProgramStore::new(base_directory),
+            file: UpgradeFile::new(file_system, record_directory, identity),
+            epoch: identity.epoch,
+        }
+    }
+
+    /// Returns the record of the epoch's last upgrade, and whether it is pending.
+    pub fn read_record(&self) -> Result<Option<(UpgradeRecord, bool)>> {
+        let Some(stored) = self.file.read_record()? else {
+            return Ok(None);
+        };
+        let record =
+            borsh::from_slice(&stored.bytes).context("cannot decode the upgrade record")?;
+        Ok(Some((record, stored.is_pending)))
+    }
+
+    /// Durably writes `record`. Every later start then runs its program.
+    pub fn write_record(&self, record: &UpgradeRecord) -> Result<()> {
+        Ok(self.file.write_record(&borsh::to_vec(record)?)?)
+    }
+
+    /// Makes every start until the next upgrade or recovery run the staged program `digest`.
+    pub fn pin_program(&self, digest: Digest) -> Result<()> {
+        let text = self.format_pin_prefix(self.read_record()?.as_ref()) + &digest.to_string();
+        Ok(replace_file(
+            &self.get_pin_file(),
+            Visibility::Public,
+            |writer| writeln!(writer, "{text}"),
+        )?)
+    }
+
+    fn get_pin_file(&self) -> PathBuf {
+        self.programs.directory().join(PIN_FILE)
+    }
+
+    fn format_pin_prefix(&self, record: Option<&(UpgradeRecord, bool)>) -> String {
+        let number = record.map_or(0, |(record, _)| record.certificate.statement.number);
+        format!("{} {number} ", self.epoch)
+    }
+
+    /// Returns the program that a start must run, unless that is the installed one.
+    pub fn find_selected_program(&self) -> Result<Option<Digest>> {
+        let record = self.read_record()?;
+        let pin = match fs::read_to_string(self.get_pin_file()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
+            result => result.with_context(|| self.get_pin_file().display().to_string())?,
+        };
+        let pinned = (pin.strip_prefix(&self.format_pin_prefix(record.as_ref())))
+            .and_then(|text| programs::parse_digest(text.trim()));
+        let recorded =
+            record.map(|(record, _)| record.certificate.statement.release.program_digest);
+        Ok(pinned.or(recorded))
+    }
+
+    /// Returns if this process runs the selected program, and otherwise executes that, if
+    /// necessary after waiting until it is staged.
+    pub fn run_selected_program(
+        &self,
+        create_successor: &CreateSuccessor,
+        shutdown: &Shutdown,
+    ) -> Result<()> {
+        if Predecessor::read_environment().is_some() {
+            return Ok(());
+        }
+        let mut missing_digest = None;
+        while let Some(digest) = self.find_selected_program()? {
+            if missing_digest != Some(digest) && compute_running_digest()? == digest {
+                break;
+            } else if let Some(program) = self.programs.find_program(digest) {
+                crate::write_last_line(format!(
+                    "running {} instead of the installed program, as the last upgrade or \
+                     `vumara upgrade pin` has selected",
+                    program.display()
+                ));
+                let command = create_successor(&program);
+                return Err(execute_program(command, Predecessor::Unadmitted));
+            } else if shutdown.is_requested() {
+                bail!("program_digest={digest} is not staged");
+            } else if missing_digest.replace(digest) != Some(digest) {
+                report_missing_program(digest);
+            }
+            thread::sleep(STAGING_POLL_INTERVAL);
+        }
+        Ok(())
+    }
+}
+
+/// Logs which program an operator must stage.
+pub fn report_missing_program(program_digest: Digest) {
+    tracing::error!(%program_digest, "waiting for the cluster's program: run `vumara upgrade stage`");
+}
+
+/// Returns the unverified report of the replica whose device port is `address`. It needs no keys.
+pub fn fetch_upgrade_report(address: SocketAddr) -> Result<UpgradeReport> {
+    let mut stream = TcpStream::connect_timeout(&address, RESPONSE_TIMEOUT)?;
+    stream.write_all(&UPGRADE_REQUEST_FRAME)?;
+    let (mut buffer, deadline) = (Vec::new(), Instant::now() + RESPONSE_TIMEOUT);
+    loop {
+        receive_bytes(&mut stream, &mut buffer, deadline)?;
+        let mut remainder = &buffer[..];
+        if let Some(report) = UpgradeReport::find_frame(&mut remainder)? {
+            return Ok(report);
+        }
+        buffer = remainder.to_vec();
+    }
+}

@@ -1,0 +1,124 @@
+//! The directory of staged programs. Each file is named by its digest.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, Permissions};
+use std::io;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use vumara_config::sync_parent_directory;
+use vumara_protocol::Digest;
+
+/// The most programs that are staged at one time.
+pub const MAX_PROGRAM_COUNT: usize = 4;
+
+/// A file's inode and the time of its last change. Staging a program again changes it.
+pub type FileStamp = (u64, i64, i64);
+
+pub(super) fn parse_digest(text: &str) -> Option<Digest> {
+    blake3::Hash::from_hex(text).ok().map(Digest::from)
+}
+
+fn compute_digest(path: &Path) -> io::Result<Digest> {
+    let mut hasher = blake3::Hasher::new();
+    Ok(hasher.update_reader(File::open(path)?)?.finalize().into())
+}
+
+/// Returns the digest of this process's program.
+pub fn compute_running_digest() -> Result<Digest> {
+    // The file at the program's path may have been replaced since the start.
+    compute_digest(Path::new("/proc/self/exe"))
+        .or_else(|_| compute_digest(&std::env::current_exe()?))
+        .context("cannot read the running program")
+}
+
+/// The staged programs. Clones share which files have been verified.
+#[derive(Clone)]
+pub struct ProgramStore {
+    directory: PathBuf,
+    /// Whether the file had its digest, so that an upgrade need not wait for hashing it again.
+    verdicts: Arc<Mutex<BTreeMap<Digest, (FileStamp, bool)>>>,
+}
+
+impl ProgramStore {
+    /// The programs are in `base_directory/programs`. It accesses no file.
+    pub fn new(base_directory: &Path) -> Self {
+        Self {
+            directory: base_directory.join("programs"),
+            verdicts: Arc::default(),
+        }
+    }
+
+    /// The directory, which need not exist.
+    pub fn directory(&self) -> &Path {
+        &self.directory
+    }
+
+    fn get_path(&self, digest: Digest) -> PathBuf {
+        self.directory.join(digest.to_string())
+    }
+
+    fn read_stamp(&self, digest: Digest) -> Option<FileStamp> {
+        let metadata = fs::metadata(self.get_path(digest)).ok()?;
+        Some((metadata.ino(), metadata.ctime(), metadata.ctime_nsec()))
+    }
+
+    /// Lists the first [`MAX_PROGRAM_COUNT`] unverified programs.
+    pub fn list_programs(&self) -> Vec<(Digest, FileStamp)> {
+        let entries = fs::read_dir(&self.directory)
+            .into_iter()
+            .flatten()
+            .flatten();
+        let programs: BTreeMap<_, _> = entries
+            .filter_map(|entry| parse_digest(entry.file_name().to_str()?))
+            .filter_map(|digest| Some((digest, self.read_stamp(digest)?)))
+            .collect();
+        programs.into_iter().take(MAX_PROGRAM_COUNT).collect()
+    }
+
+    /// Returns the path of the staged program, if its content has `digest`.
+    pub fn find_program(&self, digest: Digest) -> Option<PathBuf> {
+        let (path, stamp) = (self.get_path(digest), self.read_stamp(digest)?);
+        let known = self.verdicts.lock().get(&digest).copied();
+        let is_intact = match known {
+            Some((known_stamp, is_intact)) if known_stamp == stamp => is_intact,
+            _ => compute_digest(&path).ok()? == digest,
+        };
+        self.verdicts.lock().insert(digest, (stamp, is_intact));
+        is_intact.then_some(path)
+    }
+
+    /// Atomically and durably copies the program at `source`, and returns its digest and stamp.
+    pub fn stage_program(&self, source: &Path) -> Result<(Digest, FileStamp)> {
+        let mut input = File::open(source).with_context(|| source.display().to_string())?;
+        let describe_failure = || format!("cannot write to {}", self.directory.display());
+        let mut copy_program = || {
+            if !self.directory.exists() {
+                fs::create_dir(&self.directory)?;
+                // The replica may run as another user.
+                fs::set_permissions(&self.directory, Permissions::from_mode(0o755))?;
+                sync_parent_directory(&self.directory)?;
+            }
+            let mut copy = tempfile::NamedTempFile::new_in(&self.directory)?;
+            io::copy(&mut input, copy.as_file_mut())?;
+            (copy.as_file()).set_permissions(Permissions::from_mode(0o755))?;
+            copy.as_file().sync_all()?;
+            // A file that is open for writing cannot be executed.
+            io::Result::Ok((compute_digest(copy.path())?, copy.into_temp_path()))
+        };
+        let (digest, copy) = copy_program().with_context(describe_failure)?;
+        let staged = self.list_programs();
+        ensure!(
+            staged.len() < MAX_PROGRAM_COUNT || staged.iter().any(|it| it.0 == digest),
+            "{} has max_program_count={MAX_PROGRAM_COUNT} programs: delete one that is not in use",
+            self.directory.display()
+        );
+        (copy.persist(self.get_path(digest))).with_context(describe_failure)?;
+        sync_parent_directory(&self.get_path(digest)).with_context(describe_failure)?;
+        let stamp = self.read_stamp(digest).with_context(describe_failure)?;
+        Ok((digest, stamp))
+    }
+}

@@ -1,0 +1,70 @@
+//! The record of the last upgrade, which is the only file that two releases both read. Its names
+//! and its trailer must never change.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use crate::envelope::Volume;
+use crate::error::ReadError;
+use crate::pacer::SyncPacer;
+use crate::{FileSystem, Identity, StorageError};
+
+pub(crate) const PENDING_NAME: &str = "upgrade-pending";
+const COMPLETE_NAME: &str = "upgrade";
+const ENVELOPE_VERSION: u32 = 1;
+
+/// The content of an [`UpgradeFile`].
+pub struct StoredUpgrade {
+    /// What was written.
+    pub bytes: Vec<u8>,
+    /// Whether the directory's other files may still be those of the outgoing release.
+    pub is_pending: bool,
+}
+
+/// Accesses the record without the directory's lock. One of another identity counts as absent.
+pub struct UpgradeFile(Volume);
+
+impl UpgradeFile {
+    /// Accesses no file.
+    pub fn new(file_system: Arc<dyn FileSystem>, directory: &Path, identity: Identity) -> Self {
+        Self(Volume {
+            file_system,
+            path: directory.to_owned(),
+            identity,
+            pacer: SyncPacer::default(),
+            _lock: Box::new(()),
+        })
+    }
+
+    /// Returns the newest valid record.
+    pub fn read_record(&self) -> Result<Option<StoredUpgrade>, StorageError> {
+        for (name, is_pending) in [(PENDING_NAME, true), (COMPLETE_NAME, false)] {
+            match self.0.read_envelope(name, self.derive_seed()) {
+                Ok((bytes, _)) => return Ok(Some(StoredUpgrade { bytes, is_pending })),
+                Err(ReadError::Corrupt(_)) => {}
+                Err(ReadError::Fatal(error)) => return Err(error),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Atomically and durably writes a pending record.
+    pub fn write_record(&self, bytes: &[u8]) -> Result<(), StorageError> {
+        (self.0).write_versioned_envelope(
+            PENDING_NAME,
+            self.derive_seed(),
+            ENVELOPE_VERSION,
+            &[bytes],
+        )
+    }
+
+    /// Durably marks the pending record as complete.
+    pub fn complete_record(&self) -> Result<(), StorageError> {
+        self.0.rename_file(PENDING_NAME, COMPLETE_NAME)?;
+        self.0.sync_names()
+    }
+
+    fn derive_seed(&self) -> u64 {
+        self.0.derive_seed(COMPLETE_NAME)
+    }
+}
