@@ -1,8 +1,9 @@
 //! The notifications of [`crate::ReplyFault::ForgedNotifications`] and
 //! [`crate::ReplyFault::FloodedNotifications`].
 
-use vumara_protocol::frame::{MAX_NOTIFIED_DEVICE_COUNT, NotificationFrame};
-use vumara_protocol::{DeviceId, Input};
+use vumara_authority::{Encoding, Request};
+use vumara_protocol::frame::{MAX_NOTIFIED_DEVICE_COUNT, NotificationFrame, OccupationFrame};
+use vumara_protocol::{DeviceId, Input, InputKind};
 
 /// Far above any real height, with room to keep rising.
 const HUGE_HEIGHT: u64 = 1 << 48;
@@ -13,8 +14,8 @@ const FLOOD_FRAME_COUNT: u64 = 8;
 /// A flood adds a frame of the greatest size to one read in this many.
 const READS_PER_LARGEST_FRAME: u64 = 64;
 
-/// Appends a notification for the senders of `inputs`. `inputs` is not empty, and `index` counts the
-/// calls. Returns the number of frames.
+/// Appends a notification for the senders of `inputs`, and an occupation of each requested segment.
+/// `inputs` is not empty, and `index` counts the calls. Returns the number of frames.
 pub(crate) fn write_forgery(index: u64, inputs: &[Input], output: &mut Vec<u8>) -> u64 {
     let mut devices = Vec::from_iter(inputs.iter().map(|input| input.header.device));
     let (kind, step) = (index / FORGERIES_PER_KIND % 3, index % FORGERIES_PER_KIND);
@@ -24,6 +25,15 @@ pub(crate) fn write_forgery(index: u64, inputs: &[Input], output: &mut Vec<u8>) 
         1 => HUGE_HEIGHT + index,
         _ => u64::MAX,
     };
+    let requests = (inputs
+        .iter()
+        .filter(|it| it.header.kind == InputKind::Request))
+    .filter_map(|input| Some((input.header.device, Request::decode(input.payload()).ok()?)));
+    let mut occupations = Vec::new();
+    for (device, request) in requests {
+        occupations.extend(request.get_path().iter().map(|it| (device, it.0)));
+    }
+    OccupationFrame::write_frames(output, height, &occupations);
     // A client closes the connection after a foreign device, so only a cycle's last forgery has one.
     if (kind, step) == (2, FORGERIES_PER_KIND - 1) {
         devices.extend([devices[0].0.wrapping_add(1), u32::MAX].map(DeviceId));

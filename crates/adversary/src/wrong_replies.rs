@@ -180,7 +180,9 @@ impl WrongReplies {
             match frame {
                 // The driver seals the result.
                 ReplicaFrame::Seal(_) => {}
-                ReplicaFrame::Notification(_) => self.switch.record_effects(1),
+                ReplicaFrame::Notification(_) | ReplicaFrame::Occupation(_) => {
+                    self.switch.record_effects(1)
+                }
                 _ if self.variant.has_true_answers() => output.extend_from_slice(bytes),
                 ReplicaFrame::Acknowledgement(..) => {}
                 // It asks for no reports, and either for resends at once or for none.

@@ -1,5 +1,6 @@
 //! What the client reports to the application.
 
+use vumara_authority::SegmentId;
 use vumara_protocol::frame::Acknowledgement;
 use vumara_protocol::{AnswerCertificate, Input, InputHeader, ReplicaId, ReplicaMask};
 
@@ -80,6 +81,14 @@ pub enum Event {
         certificate: Box<AnswerCertificate>,
         /// A newer request has been sent, so this answer can only have shrunk the permission.
         is_superseded: bool,
+    },
+    /// Three replicas have stated that a block of the last reply is no longer clear. Unless the train
+    /// is on it, its permission has shrunk. The reply itself is unchanged.
+    BlockOccupied {
+        /// The holder.
+        train: TrainHandle,
+        /// The held segment.
+        segment: SegmentId,
     },
     /// A train is waiting for a newer report of `sensor`, whose last observation is too old to be
     /// repeated. Call [`crate::Client::report_state`] without waiting for the interval.

@@ -272,6 +272,17 @@ impl Permission {
             .collect();
     }
 
+    /// Applies the statement of 3 replicas that `segment` has become occupied since the adopted reply.
+    /// Returns whether it was clear.
+    pub(crate) fn mark_occupied(&mut self, segment: SegmentId) -> bool {
+        let is_changed = |held: &&mut HeldBlock| {
+            is_same_link(held.segment, segment) && held.detection == Detection::Clear
+        };
+        let held = self.relied_blocks.iter_mut().find(is_changed);
+        held.map(|held| held.detection = Detection::Occupied)
+            .is_some()
+    }
+
     /// Adopts the certified `reply` to an open, which adds no block.
     ///
     /// It shows no block as clear, so a block stays as clear as the last request's reply showed it:

@@ -280,6 +280,11 @@ impl<T: Tally> Session<T> {
     #[inline]
     pub(crate) fn send_intent(&mut self, now: Micros, intent: Intent<'_>, outbox: &mut Outbox) {
         self.sequence += 1;
+        if intent.kind == InputKind::Request
+            && let Some(tally) = &mut self.notifications
+        {
+            tally.discard_occupations();
+        }
         let header = self.create_header(intent.kind, intent.value, intent.reference_height);
         self.transmit_input(
             now,

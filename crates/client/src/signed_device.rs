@@ -1,6 +1,6 @@
 //! One train or dispatcher: a device whose answers are signed.
 
-use vumara_authority::{Command, CommandReply, Encoding, Request, TrainReply};
+use vumara_authority::{Command, CommandReply, Encoding, Request, SegmentId, TrainReply};
 use vumara_protocol::frame::AnswerFrame;
 use vumara_protocol::{
     Answer, AnswerProof, DeviceKeys, Digest, InputKind, MAX_MERKLE_PATH_LENGTH, Outcome,
@@ -13,7 +13,7 @@ use crate::permission::Permission;
 use crate::rate_limit::RateLimit;
 use crate::session::{Intent, Outbox, Session, SessionStatus};
 use crate::timing::REPETITION_INTERVAL_US;
-use crate::voter::{AnswerTally, SignatureChecker};
+use crate::voter::{AnswerTally, OccupationVote, SignatureChecker};
 use crate::{ConnectionError, DeviceHandle, Event, GroupId, Micros, Ticket};
 
 /// An upper bound on the bytes of an answer frame besides the decision.
@@ -153,6 +153,42 @@ impl SignedDevice {
             ticket: self.last_ticket,
         };
         self.session.send_intent(now, intent, outbox);
+    }
+
+    /// Counts `vote`. Beyond its replica's limit, it counts as a notification.
+    pub(crate) fn handle_occupation(
+        &mut self,
+        now: Micros,
+        vote: OccupationVote,
+        outbox: &mut Outbox,
+    ) {
+        let tally = self.session.notifications.get_or_insert_default();
+        if !tally.add_occupation(vote) {
+            tally.add_vote(vote.replica, vote.height, true);
+            self.repeat_notified_request(now, outbox);
+        } else if tally.is_occupied_after(vote.segment, self.certified.batch.0) {
+            self.apply_occupation(vote.segment, outbox);
+        }
+    }
+
+    /// Applies the occupations that overtook the reply which was just adopted.
+    fn apply_later_occupations(&mut self, outbox: &mut Outbox) {
+        let Some(tally) = &self.session.notifications else {
+            return;
+        };
+        let segments = (tally.iter_stated_segments())
+            .filter(|&segment| tally.is_occupied_after(segment, self.certified.batch.0));
+        for segment in Vec::from_iter(segments) {
+            self.apply_occupation(segment, outbox);
+        }
+    }
+
+    fn apply_occupation(&mut self, segment: SegmentId, outbox: &mut Outbox) {
+        if let DeviceHandle::Train(train) = self.session.handle
+            && self.permission.mark_occupied(segment)
+        {
+            (outbox.events).push_back(Event::BlockOccupied { train, segment });
+        }
     }
 
     /// Prepares a new session, in which the `unanswered` input is sent again. A repetition is not,
@@ -399,6 +435,7 @@ impl SignedDevice {
             certificate: Box::new(certificate),
             is_superseded,
         });
+        self.apply_later_occupations(outbox);
         let monitor = &mut outbox.links.monitor;
         monitor.record_votes(
             verdict.matching,

@@ -11,7 +11,7 @@ use vumara_authority::{
 use vumara_client::{
     ConnectionError, DeviceHandle, Endpoint, Event, GroupId, SensorHandle, TrainHandle,
 };
-use vumara_protocol::frame::{Acknowledgement, NotificationFrame};
+use vumara_protocol::frame::{Acknowledgement, NotificationFrame, OccupationFrame};
 use vumara_protocol::{Answer, DeviceId, Input, InputKind, REPORT_CHANGED_FLAG, ReplicaMask};
 
 const TRAIN: DeviceId = DeviceId(ROSTER.sensor_count);
@@ -83,6 +83,58 @@ fn count_permitted(mock: &MockCluster, train: TrainHandle) -> usize {
         .client
         .get_permitted_blocks(mock.now, train, is_occupying))
     .len()
+}
+
+fn send_occupation(mock: &mut MockCluster, indexes: &[usize], segment: u32, height: u64) {
+    let mut bytes = Vec::new();
+    OccupationFrame::write_frames(&mut bytes, height, &[(TRAIN, segment)]);
+    (indexes.iter()).for_each(|&index| mock.send_bytes(index, &bytes));
+}
+
+#[test]
+fn occupation_from_3_replicas_shrinks_the_permission_without_a_request() {
+    let path = [0, 2, 4];
+    let (mut mock, train) = start_train_with(&create_move(&path), &create_grant(&path));
+    take_inputs(&mut mock);
+    mock.take_events();
+    send_occupation(&mut mock, &[0, 1, 0, 1], 4, u64::MAX);
+    send_occupation(&mut mock, &CORRECT, 4, 20);
+    send_occupation(&mut mock, &[2], 2, 21);
+    assert_eq!(count_permitted(&mock, train), 3);
+    send_occupation(&mut mock, &[3, 4], 2, 21);
+    assert_eq!(count_permitted(&mock, train), 1);
+    let segment = SegmentId(2);
+    assert_eq!(
+        mock.take_events(),
+        [Event::BlockOccupied { train, segment }]
+    );
+    let is_occupying = |segment: SegmentId| segment.0 <= 2;
+    let permitted = (mock.client).get_permitted_blocks(mock.now, train, is_occupying);
+    assert_eq!(permitted.len(), 3);
+    assert_eq!(take_inputs(&mut mock), []);
+}
+
+#[test]
+fn occupation_outlasts_an_earlier_reply_and_ends_with_a_later_one() {
+    let (mut mock, train) = start_train();
+    let request = create_move(&[0, 2]);
+    for (reply_height, expected_count) in [(30, 1), (40, 2)] {
+        mock.client.send_request(mock.now, train, &request).unwrap();
+        let input = mock.get_last_input();
+        send_occupation(&mut mock, &CORRECT, 2, 31);
+        answer_request(&mut mock, &input, &create_grant(&[0, 2]), reply_height);
+        assert_eq!(count_permitted(&mock, train), expected_count);
+    }
+}
+
+#[test]
+fn occupations_beyond_the_limit_of_8_cause_a_repetition() {
+    let (mut mock, _) = start_train();
+    take_inputs(&mut mock);
+    (0..8).for_each(|index| send_occupation(&mut mock, &CORRECT, 2 * index, 21));
+    assert_eq!(take_inputs(&mut mock), []);
+    send_occupation(&mut mock, &CORRECT, 16, 21);
+    assert_eq!(take_inputs(&mut mock).len(), 1);
 }
 
 #[test]

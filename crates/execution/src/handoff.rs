@@ -88,6 +88,8 @@ pub(crate) struct OutgoingNotification {
     pub(crate) connection: ConnectionId,
     pub(crate) height: u64,
     pub(crate) is_urgent: bool,
+    /// Present if the only change is that this segment of the train's authority is now occupied.
+    pub(crate) occupied_segment: Option<u32>,
     pub(crate) device: DeviceId,
 }
 

@@ -22,7 +22,9 @@ pub use keys::{
     KeyName, KeyRequestFrame, KeyResponseFrame, MAX_REQUESTED_KEY_COUNT, SignedSecretId,
 };
 pub use link::{LinkFrame, MAX_LINK_BYTES, MAX_LINK_FRAME_BYTES, write_link_request_frame};
-pub use notification::{MAX_NOTIFIED_DEVICE_COUNT, NotificationFrame, Subscription};
+pub use notification::{
+    MAX_NOTIFIED_DEVICE_COUNT, NotificationFrame, OccupationFrame, Subscription,
+};
 pub use receipt::{Receipt, SessionHint, write_receipt_request_frame};
 pub use recovery::{
     AssemblyStep, RECOVERY_PART_BYTES, RecoveryPart, RecoveryRequest, StatementAssembler,
@@ -549,6 +551,8 @@ pub enum ReplicaFrame<'a> {
     KeyResponse(KeyResponseFrame<'a>),
     /// A hint to repeat inputs, on a subscribed connection.
     Notification(NotificationFrame<'a>),
+    /// Held blocks that have become occupied, on a subscribed connection.
+    Occupation(OccupationFrame<'a>),
     /// The response to a request for one.
     Receipt(Receipt),
     /// The current session of a device, on a subscribed connection.
@@ -586,6 +590,9 @@ impl<'a> ReplicaFrame<'a> {
             keys::KEY_RESPONSE_TYPE => Self::KeyResponse(KeyResponseFrame::read_body(&mut body)?),
             notification::NOTIFICATION_TYPE => {
                 Self::Notification(NotificationFrame::read_body(&mut body)?)
+            }
+            notification::OCCUPATION_TYPE => {
+                Self::Occupation(OccupationFrame::read_body(&mut body)?)
             }
             receipt::RECEIPT_TYPE => Self::Receipt(Receipt::read_body(&mut body)?),
             receipt::SESSION_HINT_TYPE => Self::SessionHint(SessionHint::read_body(&mut body)?),

@@ -509,6 +509,16 @@ impl Fleet {
                     }
                     continue;
                 }
+                Event::BlockOccupied { train, segment } => {
+                    let handle = DeviceHandle::Train(train);
+                    let roster = process.client.get_cluster().roster;
+                    if let Some(device) = process.devices.iter().find(|it| it.handle == handle)
+                        && let Some(id) = roster.get_device_id(device.class)
+                    {
+                        world.check_occupation(id, segment);
+                    }
+                    continue;
+                }
                 Event::ReplicaCurrent { .. } | Event::Reconfigured(_) | Event::Recovered { .. } => {
                     continue;
                 }

@@ -131,6 +131,12 @@ impl SafetyMonitor {
         (self.trains.get(train.0 as usize)).map_or(&[], |record| &record.path)
     }
 
+    /// Returns whether `train` has an on-sight permit for any block.
+    #[inline]
+    pub fn has_permit(&self, train: TrainId) -> bool {
+        (self.trains.get(train.0 as usize)).is_some_and(|record| !record.permit.is_empty())
+    }
+
     /// Advances the batch time.
     pub fn begin_batch(&mut self, batch_time_ms: u64) {
         let parameters = &self.configuration.parameters;

@@ -1,9 +1,11 @@
 //! Passes a replica's notifications and session hints to the devices that they name.
 
+use vumara_authority::SegmentId;
 use vumara_protocol::DeviceId;
-use vumara_protocol::frame::{NotificationFrame, SessionHint};
+use vumara_protocol::frame::{NotificationFrame, OccupationFrame, SessionHint};
 
 use super::Client;
+use crate::voter::OccupationVote;
 use crate::{ConnectionError, ConnectionId, DeviceHandle, Micros};
 
 impl Client {
@@ -71,6 +73,29 @@ impl Client {
                 }
                 DeviceHandle::Dispatcher(_) => {}
             }
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_occupations(
+        &mut self,
+        now: Micros,
+        connection: ConnectionId,
+        frame: &OccupationFrame<'_>,
+    ) -> Result<(), ConnectionError> {
+        if !(self.outbox.links).admit_notifications(now, connection, frame.iter_entries().len()) {
+            return Ok(());
+        }
+        for (id, segment) in frame.iter_entries() {
+            let DeviceHandle::Train(train) = self.find_member(connection, id)? else {
+                return Err(ConnectionError::UnexpectedFrame);
+            };
+            let vote = OccupationVote {
+                replica: connection.replica,
+                segment: SegmentId(segment),
+                height: frame.height,
+            };
+            self.trains[train.0 as usize].handle_occupation(now, vote, &mut self.outbox);
         }
         Ok(())
     }

@@ -206,6 +206,7 @@ impl Client {
                 self.handle_acknowledgements(now, connection.replica, run);
                 self.handle_notification(now, connection, &frame)
             }
+            ReplicaFrame::Occupation(frame) => self.handle_occupations(now, connection, &frame),
             _ => Ok(()),
         }
     }

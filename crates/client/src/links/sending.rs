@@ -68,6 +68,7 @@ impl Links {
                         let subscription = Subscription {
                             has_notifications: !self.omits_notifications,
                             has_session_hints: true,
+                            has_occupations: true,
                         };
                         subscription.write_frame(&mut stream.output);
                     }

@@ -347,7 +347,8 @@ impl NetworkClient {
             | Event::Answered {
                 device: DeviceHandle::Train(handle),
                 ..
-            } => state.trains.get(&handle).copied(),
+            }
+            | Event::BlockOccupied { train: handle, .. } => state.trains.get(&handle).copied(),
             _ => None,
         };
         Some(NetworkEvent { area, train, event })

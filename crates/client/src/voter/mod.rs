@@ -12,7 +12,7 @@ use vumara_protocol::{Input, InputKind, ReplicaId, ReplicaMask};
 
 pub(crate) use acknowledgement::{AcknowledgedResult, AcknowledgementTally};
 pub(crate) use answer::AnswerTally;
-pub(crate) use notification::NotificationTally;
+pub(crate) use notification::{NotificationTally, OccupationVote};
 pub(crate) use signatures::SignatureChecker;
 
 /// The votes on one input.

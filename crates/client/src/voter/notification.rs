@@ -1,6 +1,18 @@
 //! Counts the notifications of one device.
 
+use vumara_authority::SegmentId;
 use vumara_protocol::{MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask};
+
+/// The occupations that one replica can state between two requests of a train.
+const MAX_OCCUPATIONS_PER_REPLICA: usize = 8;
+
+/// One replica's statement that a held segment became occupied in the batch at `height`.
+#[derive(Clone, Copy)]
+pub(crate) struct OccupationVote {
+    pub(crate) replica: ReplicaId,
+    pub(crate) segment: SegmentId,
+    pub(crate) height: u64,
+}
 
 /// Each replica's highest notified height, or 0.
 #[derive(Default)]
@@ -8,6 +20,8 @@ pub(crate) struct NotificationTally {
     heights: [u64; REPLICA_COUNT],
     /// The replicas that have sent an urgent notification since [`Self::take_urgency`].
     urgent: ReplicaMask,
+    /// Those that have arrived since the train's newest request was sent.
+    occupations: Vec<OccupationVote>,
 }
 
 impl NotificationTally {
@@ -45,5 +59,31 @@ impl NotificationTally {
     pub(crate) fn discard_votes(&mut self, replica: ReplicaId) {
         self.heights[replica.index()] = 0;
         self.urgent.remove(replica);
+        self.occupations.retain(|vote| vote.replica != replica);
+    }
+
+    /// Returns false if `vote` exceeds the limit of its replica.
+    pub(crate) fn add_occupation(&mut self, vote: OccupationVote) -> bool {
+        let own_votes = (self.occupations.iter()).filter(|it| it.replica == vote.replica);
+        let has_room = own_votes.count() < MAX_OCCUPATIONS_PER_REPLICA;
+        self.occupations.extend(has_room.then_some(vote));
+        has_room
+    }
+
+    /// Returns whether 3 replicas have stated that `segment` became occupied after `height`.
+    pub(crate) fn is_occupied_after(&self, segment: SegmentId, height: u64) -> bool {
+        let is_matching = |it: &&OccupationVote| it.segment == segment && it.height > height;
+        let voters = self.occupations.iter().filter(is_matching);
+        ReplicaMask::from_iter(voters.map(|vote| vote.replica)).len() >= MATCH_QUORUM
+    }
+
+    /// Iterates over the segments of all votes. They may repeat.
+    pub(crate) fn iter_stated_segments(&self) -> impl Iterator<Item = SegmentId> {
+        self.occupations.iter().map(|vote| vote.segment)
+    }
+
+    /// Call it when a request is first sent. Its reply covers all that correct replicas have stated.
+    pub(crate) fn discard_occupations(&mut self) {
+        self.occupations.clear();
     }
 }

@@ -39,12 +39,38 @@ impl Notifier {
         let Some(watcher) = state.watcher_mut() else {
             return;
         };
+        self.pacer.grow_to(roster.device_count());
+        let get_device = |train: TrainId| roster.get_device_id(DeviceClass::Train(train.0));
+        let mut occupations = Vec::new();
+        for occupation in watcher.watches.take_occupations() {
+            if let Some(device) = get_device(occupation.train) {
+                routes.prefetch_listener(device);
+                match self.pacer.try_take_token(now, device, Priority::Urgent) {
+                    Ok(()) => occupations.push((device, occupation.segment)),
+                    Err(_) => (watcher.watches).outdate_train(occupation.train, Priority::Urgent),
+                }
+            }
+        }
         let mut devices = watcher.take_outdated_devices(&roster);
         devices.extend(std::iter::from_fn(|| self.pacer.pop_due(now)));
         let Some(outboxes) = outboxes else {
             return;
         };
-        self.pacer.grow_to(roster.device_count());
+        let mut notify_listeners = |device, is_urgent, occupied_segment| {
+            for connection in routes.iter_listeners(device) {
+                let outbox = &mut outboxes[connection.thread_index()];
+                outbox.notifications.push(OutgoingNotification {
+                    connection,
+                    height,
+                    is_urgent,
+                    occupied_segment,
+                    device,
+                });
+            }
+        };
+        for (device, segment) in occupations {
+            notify_listeners(device, true, Some(segment.0));
+        }
         devices.sort_unstable_by_key(|&(device, priority)| (device, Reverse(priority)));
         devices.dedup_by_key(|(device, _)| *device);
         for (index, &(device, priority)) in devices.iter().enumerate() {
@@ -65,15 +91,8 @@ impl Notifier {
                 continue;
             }
             train.inspect(|&train| watcher.watches.mark_notified(train));
-            for connection in routes.iter_listeners(device) {
-                let outbox = &mut outboxes[connection.thread_index()];
-                outbox.notifications.push(OutgoingNotification {
-                    connection,
-                    height,
-                    is_urgent: priority != Priority::Refresh || train.is_some(),
-                    device,
-                });
-            }
+            let is_urgent = priority != Priority::Refresh || train.is_some();
+            notify_listeners(device, is_urgent, None);
         }
     }
 }

@@ -39,15 +39,28 @@ impl Pacer {
 
     /// Takes a token and returns true, or defers the notification until there is one.
     pub(super) fn take_token(&mut self, now: Micros, device: DeviceId, priority: Priority) -> bool {
+        let result = self.try_take_token(now, device, priority);
+        if let Err(due_time) = result {
+            self.deferred.insert((due_time, device, priority));
+        }
+        result.is_ok()
+    }
+
+    /// Takes a token, or returns when there will be one.
+    pub(super) fn try_take_token(
+        &mut self,
+        now: Micros,
+        device: DeviceId,
+        priority: Priority,
+    ) -> Result<(), Micros> {
         let full_time = &mut self.full_times[device.0 as usize];
         let tolerance_us = (get_burst_count(priority) - 1) * NOTIFICATION_INTERVAL_US;
         let due_time = full_time.saturating_sub(tolerance_us);
         if now < due_time {
-            self.deferred.insert((due_time, device, priority));
-            return false;
+            return Err(due_time);
         }
         *full_time = now.max(*full_time).saturating_add(NOTIFICATION_INTERVAL_US);
-        true
+        Ok(())
     }
 
     pub(super) fn next_deadline(&self) -> Option<Micros> {

@@ -235,7 +235,7 @@ impl<'a> BatchRun<'a> {
     fn apply_reports(&mut self, reports: &[Report]) {
         self.authority.apply_reports(reports);
         self.monitor.apply_reports(reports);
-        self.call_watcher(|watcher, context| watcher.handle_reports(context.monitor, reports));
+        self.call_watcher(|watcher, context| watcher.handle_reports(context, reports));
     }
 
     #[inline]

@@ -13,8 +13,8 @@ pub(crate) use requests::ExecutedRequest;
 use crate::state::table::DeviceTable;
 use foldhash::HashMap;
 use vumara_authority::{
-    BlockId, Configuration, Encoding, Layout, Report, RestrictionId, SafetyMonitor, SegmentId,
-    SensorState, Ticket, TrainId, TrainReply,
+    BlockId, Configuration, Detection, Encoding, Layout, Report, RestrictionId, SafetyMonitor,
+    SegmentId, SensorState, Ticket, TrainId, TrainReply,
 };
 use vumara_protocol::prefetch::visit_prefetched;
 use vumara_protocol::{
@@ -98,8 +98,18 @@ impl Watcher {
         }
         for answer in answers {
             if let Some(DeviceClass::Train(train)) = context.roster.classify_device(answer.device)
-                && let Ok(reply) = TrainReply::decode(&answer.decision)
+                && let Ok(mut reply) = TrainReply::decode(&answer.decision)
             {
+                // The train has been told of the occupations since its answer.
+                for held in &mut reply.authority {
+                    let report = (context.find_block(held.segment))
+                        .and_then(|block| context.find_last_report(block));
+                    if let (Detection::Clear, Some((SensorState::Occupied, _))) =
+                        (held.detection, report)
+                    {
+                        held.detection = Detection::Occupied;
+                    }
+                }
                 watcher.handle_description(context, TrainId(train), &reply);
             }
         }
@@ -116,7 +126,7 @@ impl Watcher {
         }
     }
 
-    pub(crate) fn handle_reports(&mut self, monitor: &SafetyMonitor, reports: &[Report]) {
+    pub(crate) fn handle_reports(&mut self, context: &Context<'_>, reports: &[Report]) {
         visit_prefetched(
             &mut self.watches,
             reports.iter(),
@@ -126,7 +136,7 @@ impl Watcher {
                     (SensorState::Clear, u64::MAX) => SensorState::Disturbed,
                     (state, _) => state,
                 };
-                watches.handle_report(monitor, report.block, state);
+                watches.handle_report(context, report.block, state);
             },
         );
     }

@@ -1,11 +1,11 @@
 //! What each train's newest reply depends on, indexed by the events that outdate it.
 
-use super::Priority;
+use super::{Context, Priority};
 use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 use vumara_authority::{
-    BlockId, Configuration, Detection, RestrictionId, SafetyMonitor, SensorState, TrainId,
+    BlockId, Configuration, Detection, RestrictionId, SegmentId, SensorState, TrainId,
 };
 use vumara_protocol::prefetch::prefetch_item;
 
@@ -57,8 +57,18 @@ enum Status {
     /// The newest reply is not known to be outdated.
     #[default]
     Current,
+    /// It lacks only the train's entries of [`Watches::occupations`], which are not sent yet.
+    Occupied,
     Pending(Priority),
     Notified,
+}
+
+/// A held block that its holder's newest reply shows as `Clear`, and that is now `Occupied`.
+#[derive(Clone, Copy)]
+pub(crate) struct Occupation {
+    pub(crate) train: TrainId,
+    pub(crate) segment: SegmentId,
+    block: BlockId,
 }
 
 #[derive(Clone, Default)]
@@ -86,6 +96,8 @@ pub(crate) struct Watches {
     watchers: BTreeSet<(Subject, TrainId)>,
     /// The trains that have become pending, or whose priority has risen.
     pub(super) outdated_trains: Vec<(TrainId, Priority)>,
+    /// The held blocks that have changed from `Clear` to `Occupied`.
+    occupations: Vec<Occupation>,
     /// See [`Self::replace_subjects`].
     new_subjects: Vec<Subject>,
     /// Suppresses [`Priority::Refresh`], since a backlog itself makes many blocks `Unknown`.
@@ -108,7 +120,7 @@ impl Watches {
     #[inline]
     pub(super) fn handle_report(
         &mut self,
-        monitor: &SafetyMonitor,
+        context: &Context<'_>,
         block: BlockId,
         state: SensorState,
     ) {
@@ -118,14 +130,58 @@ impl Watches {
         }
         let holder_states = StateSet(triggers & StateSet::ALL.0);
         if let Some(priority) = self.rank_report(holder_states, state)
-            && let Some(holder) = monitor.find_holder(block)
+            && let Some(holder) = context.monitor.find_holder(block)
         {
-            self.outdate_train(holder, priority);
+            if state == SensorState::Occupied
+                && holder_states == StateSet::exclude_detection(Detection::Clear)
+            {
+                self.record_occupation(context, holder, block);
+            } else {
+                self.outdate_train(holder, priority);
+            }
         }
         let watched_states = StateSet(triggers >> StateSet::BIT_COUNT & StateSet::ALL.0);
         if let Some(priority) = self.rank_report(watched_states, state) {
             self.outdate_block_watchers(block, priority);
         }
+    }
+
+    /// A train applies this change to its permission without a request. Most are its own entries.
+    fn record_occupation(&mut self, context: &Context<'_>, train: TrainId, block: BlockId) {
+        let watch = &mut self.trains[train.0 as usize];
+        // An occupation can also end a yield order, and lowers the speed limit under a permit.
+        let has_other_effect =
+            watch.subjects.contains(&Subject::Command) || context.monitor.has_permit(train);
+        let is_in_block = |it: &&SegmentId| context.layout.segment_block(**it) == block;
+        match context.monitor.get_path(train).iter().find(is_in_block) {
+            Some(&segment)
+                if !has_other_effect
+                    && matches!(watch.status, Status::Current | Status::Occupied) =>
+            {
+                (watch.status, watch.fingerprint) = (Status::Occupied, None);
+                self.watch_held_block(block, Detection::Occupied);
+                self.occupations.push(Occupation {
+                    train,
+                    segment,
+                    block,
+                });
+            }
+            _ => self.outdate_train(train, Priority::Urgent),
+        }
+    }
+
+    /// Returns the occupations since the last call that neither a reply nor a notification covers.
+    pub(crate) fn take_occupations(&mut self) -> Vec<Occupation> {
+        let mut occupations = std::mem::take(&mut self.occupations);
+        occupations.retain(|it| {
+            let holder_states = StateSet(self.triggers[it.block.index()] & StateSet::ALL.0);
+            self.trains[it.train.0 as usize].status == Status::Occupied
+                && holder_states == StateSet::exclude_detection(Detection::Occupied)
+        });
+        for occupation in &occupations {
+            self.trains[occupation.train.0 as usize].status = Status::Current;
+        }
+        occupations
     }
 
     /// Returns the priority with which a report of `state` outdates those who watch `states`.
@@ -138,12 +194,12 @@ impl Watches {
     }
 
     /// A notified train is not notified again before its next request, except by a command.
-    pub(super) fn outdate_train(&mut self, train: TrainId, priority: Priority) {
+    pub(crate) fn outdate_train(&mut self, train: TrainId, priority: Priority) {
         let Some(watch) = self.trains.get_mut(train.0 as usize) else {
             return;
         };
         let is_new = match watch.status {
-            Status::Current => true,
+            Status::Current | Status::Occupied => true,
             Status::Pending(pending_priority) => priority > pending_priority,
             Status::Notified => priority == Priority::Command,
         };

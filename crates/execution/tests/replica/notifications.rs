@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use vumara_authority::SensorState::{Clear, Disturbed, Occupied};
 use vumara_authority::{
-    AuthorityEnd, BlockId, Command, Encoding, Obstacle, Outcome, Request, Restriction,
+    AuthorityEnd, BlockId, Command, Detection, Encoding, Obstacle, Outcome, Request, Restriction,
     RestrictionId, SegmentId, SensorState, TrainId, TrainReply,
 };
 use vumara_change::ReplicaChange;
@@ -29,6 +29,8 @@ struct Gateway {
     sequence: u32,
     /// Makes every batch a step of logical time.
     is_stepping: bool,
+    /// The trains and segments of the occupations that were read.
+    occupations: Vec<(u32, u32)>,
 }
 
 impl Gateway {
@@ -45,6 +47,7 @@ impl Gateway {
             replica,
             sequence: 0,
             is_stepping: false,
+            occupations: Vec::new(),
         };
         let reports = (0..roster.sensor_count).map(|block| {
             let is_occupied = segments.iter().any(|segment| segment / 2 == block);
@@ -91,10 +94,20 @@ impl Gateway {
             if let ReplicaFrame::Notification(frame) = frame {
                 assert_eq!(frame.height, self.replica.last_batch.height);
                 notified.extend(frame.iter_devices().map(|it| (it.0, frame.is_urgent)));
+            } else if let ReplicaFrame::Occupation(frame) = frame {
+                assert_eq!(frame.height, self.replica.last_batch.height);
+                (self.occupations).extend(frame.iter_entries().map(|it| (it.0.0, it.1)));
             }
         }
         notified.sort_unstable();
         notified
+    }
+
+    fn subscribe_to_occupations(&mut self) {
+        let (mut subscription, mut frame) = (Subscription::NOTIFICATIONS, Vec::new());
+        subscription.has_occupations = true;
+        subscription.write_frame(&mut frame);
+        self.replica.send_bytes(self.link, &frame).unwrap();
     }
 
     fn get_reply(&self, train: u32) -> TrainReply {
@@ -173,6 +186,29 @@ fn handover_notifies_the_sensor_and_the_follower() {
     assert_eq!(notified, [(TRAINS[0], true)]);
     assert_eq!(gateway.execute_inputs([follower]), []);
     assert_eq!(gateway.get_reply(0).authority.len(), 2);
+}
+
+#[test]
+fn an_occupation_replaces_the_notification_and_hides_no_later_change() {
+    let mut gateway = Gateway::start(&[0]);
+    gateway.subscribe_to_occupations();
+    let request = request_blocks(0, &[0, 1, 2, 3, 4]);
+    gateway.execute_inputs([request.clone()]);
+    for block in [1, 3, 3] {
+        assert_eq!(
+            gateway.execute_inputs([create_new_report(block, Occupied)]),
+            []
+        );
+    }
+    assert_eq!(gateway.occupations, [(TRAINS[0], 2), (TRAINS[0], 6)]);
+    let notified = gateway.execute_inputs([create_new_report(3, Clear)]);
+    assert_eq!(notified, [(TRAINS[0], true)]);
+    // The reply in the same batch shows this occupation.
+    assert_eq!(
+        gateway.execute_inputs([create_new_report(2, Occupied), request]),
+        []
+    );
+    assert_eq!(gateway.occupations.len(), 2);
 }
 
 #[test]
@@ -330,6 +366,7 @@ fn old_and_added_trains_are_notified_after_a_change() {
         link,
         sequence: 9,
         is_stepping: false,
+        occupations: Vec::new(),
     };
     let added_train = ROSTER.device_count() + 1;
     gateway
@@ -425,6 +462,11 @@ fn check_random_history(seed: u64) -> usize {
     let mut gateway = Gateway::start(&[0, 4, 11, 15]);
     // The accepted request, other than a registration, of each train that has not been notified since.
     let mut current_requests = BTreeMap::new();
+    // The segments of the occupations that each train has got since its request.
+    let mut occupied_segments = [const { Vec::new() }; 4];
+    if seed % 2 == 1 {
+        gateway.subscribe_to_occupations();
+    }
     let mut compared_count = 0;
     for step in 0..150 {
         let mut inputs = Vec::new();
@@ -443,6 +485,7 @@ fn check_random_history(seed: u64) -> usize {
             if rng.random_bool([0.5, 0.1][usize::from(current_requests.contains_key(&train))]) {
                 let drawn = draw_request(&mut rng, &gateway.get_reply(train));
                 current_requests.remove(&train);
+                occupied_segments[train as usize].clear();
                 if drawn.get_marks().is_some() && !drawn.get_path().is_empty() {
                     current_requests.insert(train, create_request(train, &drawn));
                 }
@@ -451,6 +494,9 @@ fn check_random_history(seed: u64) -> usize {
         }
         gateway.replica.now += 20 * NOTIFICATION_INTERVAL_US;
         let notified = gateway.execute_inputs(inputs);
+        for (device, segment) in gateway.occupations.drain(..) {
+            occupied_segments[(device - TRAINS[0]) as usize].push(SegmentId(segment));
+        }
         current_requests.retain(|&train, _| {
             matches!(gateway.get_reply(train).outcome, Outcome::Accepted(_))
                 && !notified.contains(&(TRAINS[0] + train, true))
@@ -465,7 +511,12 @@ fn check_random_history(seed: u64) -> usize {
             let (parent, inputs) = (state.last_batch(), EncodedInputs::encode(&[repetition]));
             let batch = Batch::new(parent, parent.view + 1, 0, Vec::new(), inputs);
             state.execute_batch(&batch).unwrap();
-            let (stored, repeated) = (gateway.get_reply(train), get_reply(&state, train));
+            let (mut stored, repeated) = (gateway.get_reply(train), get_reply(&state, train));
+            for held in &mut stored.authority {
+                if occupied_segments[train as usize].contains(&held.segment) {
+                    held.detection = Detection::Occupied;
+                }
+            }
             let ready = Outcome::Accepted(AuthorityEnd::Ready);
             let has_become_ready = repeated.outcome == ready && stored.outcome != ready;
             assert_eq!(

@@ -135,6 +135,7 @@ impl Fleet {
                     .catch_ups
                     .push(catch_up);
             }
+            Event::BlockOccupied { train, segment } => self.apply_occupation(now, train, segment),
             Event::ObservationRequested { sensor } => _ = self.send_report(now, sensor, now),
             Event::ReplicaCurrent { .. } | Event::Reconfigured(_) | Event::Recovered { .. } => {}
         }

@@ -249,6 +249,10 @@ impl AreaClients {
                     self.settle_requests(train, area, *ticket),
                 );
             }
+            (Event::BlockOccupied { train, segment }, Some(handle)) => {
+                let occupied = NetworkSegment::from((area, *segment));
+                (*train, *segment) = (handle, self.setup.merged.to_merged_segment(occupied));
+            }
             (
                 Event::Sent {
                     device: DeviceHandle::Sensor(sensor),

@@ -19,6 +19,25 @@ impl Fleet {
     /// Lets the train move on the blocks that stay permitted until its next request, which calls
     /// this again if they may lapse.
     pub(super) fn apply_permission(&mut self, now: Micros, handle: TrainHandle) {
+        self.update_permission(now, handle, None);
+    }
+
+    /// Handles the occupation of a held `segment`, which the train's last reply shows as clear.
+    pub(super) fn apply_occupation(
+        &mut self,
+        now: Micros,
+        handle: TrainHandle,
+        segment: SegmentId,
+    ) {
+        self.update_permission(now, handle, Some(segment));
+    }
+
+    fn update_permission(
+        &mut self,
+        now: Micros,
+        handle: TrainHandle,
+        occupied_segment: Option<SegmentId>,
+    ) {
         let valid_until_us = now + self.train_schedule.period_us();
         let Some(reply) = self.client.get_train_reply(handle) else {
             return;
@@ -49,7 +68,10 @@ impl Fleet {
             (segments.iter().map_while(|&it| self.find_block(it))).collect();
         let permitted_blocks =
             (held_blocks.get(end_index.saturating_sub(permitted.len())..end_index)).unwrap_or(&[]);
-        let impediment = self.find_impediment(&reply, end_index);
+        let impediment = match occupied_segment {
+            Some(segment) if segments.get(end_index) == Some(&segment) => Impediment::Stop,
+            _ => self.find_impediment(&reply, end_index),
+        };
         (self.handovers).handle_permission(now, train, &held_blocks, permitted_blocks, impediment);
         self.stops.handle_permission(now, train, permitted_blocks);
         (self.stop_alls).handle_permission(now, handle.0, !permitted.is_empty());

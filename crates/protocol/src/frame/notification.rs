@@ -6,11 +6,13 @@ use crate::{DecodeError, DeviceId};
 
 pub(super) const SUBSCRIBE_TYPE: u8 = 16;
 pub(super) const NOTIFICATION_TYPE: u8 = 17;
+pub(super) const OCCUPATION_TYPE: u8 = 21;
 
-/// The devices that one [`NotificationFrame`] may name.
+/// The devices that one [`NotificationFrame`] or [`OccupationFrame`] may name.
 pub const MAX_NOTIFIED_DEVICE_COUNT: usize = 1024;
 
 const DEVICE_BYTES: usize = size_of::<u32>();
+const OCCUPATION_BYTES: usize = DEVICE_BYTES + size_of::<u32>();
 
 /// The optional frames that a connection receives. The default is none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -19,6 +21,8 @@ pub struct Subscription {
     pub has_notifications: bool,
     /// A [`super::SessionHint`] for each open that names a wrong session.
     pub has_session_hints: bool,
+    /// With `has_notifications`, an [`OccupationFrame`] replaces the notifications that it can express.
+    pub has_occupations: bool,
 }
 
 impl Subscription {
@@ -26,12 +30,17 @@ impl Subscription {
     pub const NOTIFICATIONS: Self = Self {
         has_notifications: true,
         has_session_hints: false,
+        has_occupations: false,
     };
 
     /// Appends the Subscribe frame to `output`.
     pub fn write_frame(self, output: &mut Vec<u8>) {
         write_frame(output, SUBSCRIBE_TYPE, |body| {
-            body.push(u8::from(self.has_notifications) | u8::from(self.has_session_hints) << 1);
+            body.push(
+                u8::from(self.has_notifications)
+                    | u8::from(self.has_session_hints) << 1
+                    | u8::from(self.has_occupations) << 2,
+            );
         });
     }
 
@@ -41,6 +50,7 @@ impl Subscription {
         Ok(Self {
             has_notifications: kinds & 1 != 0,
             has_session_hints: kinds & 2 != 0,
+            has_occupations: kinds & 4 != 0,
         })
     }
 }
@@ -74,13 +84,7 @@ impl<'a> NotificationFrame<'a> {
             flag @ 0..=1 => flag == 1,
             flag => return Err(DecodeError::invalid_field("is_urgent", flag)),
         };
-        let devices = std::mem::take(&mut reader.0);
-        if !devices.len().is_multiple_of(DEVICE_BYTES)
-            || !(1..=MAX_NOTIFIED_DEVICE_COUNT).contains(&(devices.len() / DEVICE_BYTES))
-        {
-            let byte_count = devices.len() as u64;
-            return Err(DecodeError::invalid_field("device_list_bytes", byte_count));
-        }
+        let devices = read_device_list(reader, DEVICE_BYTES)?;
         Ok(Self {
             height,
             is_urgent,
@@ -93,4 +97,58 @@ impl<'a> NotificationFrame<'a> {
         let (devices, _) = self.devices.as_chunks();
         (devices.iter()).map(|&bytes| DeviceId(u32::from_le_bytes(bytes)))
     }
+}
+
+/// One replica's claim that blocks which some trains' newest answers show as `Clear` have become
+/// `Occupied`, and that nothing else in those answers is outdated. Only the preceding seal authenticates it.
+#[derive(Clone, Copy, Debug)]
+pub struct OccupationFrame<'a> {
+    /// The final batch with the reports.
+    pub height: u64,
+    entries: &'a [u8],
+}
+
+impl<'a> OccupationFrame<'a> {
+    /// Appends one frame per [`MAX_NOTIFIED_DEVICE_COUNT`] `entries` to `output`. Each is a train and
+    /// a segment that it holds.
+    pub fn write_frames(output: &mut Vec<u8>, height: u64, entries: &[(DeviceId, u32)]) {
+        for chunk in entries.chunks(MAX_NOTIFIED_DEVICE_COUNT) {
+            write_frame(output, OCCUPATION_TYPE, |body| {
+                body.extend_from_slice(&height.to_le_bytes());
+                for (device, segment) in chunk {
+                    body.extend_from_slice(&device.0.to_le_bytes());
+                    body.extend_from_slice(&segment.to_le_bytes());
+                }
+            });
+        }
+    }
+
+    pub(super) fn read_body(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        Ok(Self {
+            height: reader.read_u64()?,
+            entries: read_device_list(reader, OCCUPATION_BYTES)?,
+        })
+    }
+
+    /// Iterates over the trains, each with its segment.
+    pub fn iter_entries(&self) -> impl ExactSizeIterator<Item = (DeviceId, u32)> + use<'a> {
+        let (entries, _) = self.entries.as_chunks::<OCCUPATION_BYTES>();
+        (entries.iter().map(|&bytes| u64::from_le_bytes(bytes)))
+            .map(|entry| (DeviceId(entry as u32), (entry >> u32::BITS) as u32))
+    }
+}
+
+/// Takes the rest of `reader`, which must be 1 to [`MAX_NOTIFIED_DEVICE_COUNT`] entries of `entry_bytes`.
+fn read_device_list<'a>(
+    reader: &mut Reader<'a>,
+    entry_bytes: usize,
+) -> Result<&'a [u8], DecodeError> {
+    let entries = std::mem::take(&mut reader.0);
+    if !entries.len().is_multiple_of(entry_bytes)
+        || !(1..=MAX_NOTIFIED_DEVICE_COUNT).contains(&(entries.len() / entry_bytes))
+    {
+        let byte_count = entries.len() as u64;
+        return Err(DecodeError::invalid_field("device_list_bytes", byte_count));
+    }
+    Ok(entries)
 }

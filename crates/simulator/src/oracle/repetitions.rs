@@ -21,6 +21,8 @@ struct OwnRequest {
 struct DeviceRecord {
     /// The height and the urgency of each notification that a correct replica has sent.
     notifications: BTreeSet<(u64, bool)>,
+    /// The segments of which a correct replica has sent an occupation.
+    occupied_segments: BTreeSet<SegmentId>,
     observation_count: usize,
     request: Option<OwnRequest>,
     /// The height of the newest certified answer, unless a later input has been sent.
@@ -41,6 +43,13 @@ impl RepetitionOracle {
             if let ReplicaFrame::Notification(frame) = frame {
                 for device in frame.iter_devices() {
                     (self.get_record(device).notifications).insert((frame.height, frame.is_urgent));
+                }
+            } else if let ReplicaFrame::Occupation(frame) = frame {
+                for (device, segment) in frame.iter_entries() {
+                    let record = self.get_record(device);
+                    record.occupied_segments.insert(SegmentId(segment));
+                    // A client can count it as a notification.
+                    record.notifications.insert((frame.height, true));
                 }
             }
         }
@@ -104,6 +113,16 @@ impl World {
                  has lapses_at={lapses_at}"
             );
             self.add_violation(Check::Repetition, message);
+        }
+    }
+
+    /// Checks that a correct replica has stated the occupation of `segment`, which `train` has applied.
+    pub(crate) fn check_occupation(&mut self, train: DeviceId, segment: SegmentId) {
+        self.count_effect(Effect::AppliedOccupation);
+        if !(self.repetitions.get_record(train).occupied_segments).contains(&segment) {
+            let message =
+                format!("no correct replica has sent {train:?} that {segment:?} is occupied");
+            self.add_violation(Check::NotificationLoad, message);
         }
     }
 

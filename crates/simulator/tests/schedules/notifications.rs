@@ -209,7 +209,10 @@ fn repetitions_end_with_the_lifetime_of_the_last_own_request() {
         let has_lapsed = index * 200 >= PERMISSION_LIFETIME_MS;
         assert_eq!(positions.is_empty(), has_lapsed, "index={index}");
     }
-    assert!(cluster.finish().get_effect_count(Effect::RepeatedRequest) >= 25);
+    let report = cluster.finish();
+    let counts = [Effect::RepeatedRequest, Effect::AppliedOccupation]
+        .map(|effect| report.get_effect_count(effect));
+    assert!(counts.iter().all(|&count| count >= 13), "counts={counts:?}");
 }
 
 /// A sensor flaps 50 times a second. The follower still sees the last state within 3 rounds.
