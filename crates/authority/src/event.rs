@@ -1,6 +1,6 @@
 //! What execution tells the rules besides the devices' payloads.
 
-use crate::{BlockId, DispatcherId, DispatcherSession, RestrictionId, TrainId};
+use crate::{BlockId, DispatcherId, DispatcherSession, Parameters, RestrictionId, TrainId};
 
 /// The sender and the dates of a command.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +47,8 @@ pub struct Recovery {
     pub epoch: u32,
     /// Whether a batch after the recovered state may have been answered.
     pub may_have_lost_answers: bool,
+    /// How long a train of an earlier epoch may move in a block after its sensor has left that epoch.
+    pub fence_duration_ms: u64,
 }
 
 impl Recovery {
@@ -56,6 +58,13 @@ impl Recovery {
     pub const STOP_REASON: &str = "Recovery";
     /// The reason of each of its `StopBlocks`.
     pub const ON_SIGHT_REASON: &str = "Recovery: held on sight";
+
+    /// Returns the `fence_duration_ms` that covers an earlier epoch with `parameters`.
+    pub fn compute_fence_duration_ms(parameters: &Parameters) -> u64 {
+        /// Logical time outruns real time by less than this.
+        const MAX_LEAD_MS: u64 = 2_000;
+        parameters.report_max_age_ms + parameters.removal_wait_ms + MAX_LEAD_MS
+    }
 }
 
 /// Why the state does not allow a change (rule 27).

@@ -38,8 +38,8 @@ pub use reply::{
 };
 pub use serial::{Creation, DispatcherSession, ParseSerialError, Removal, Serial};
 pub use snapshot::{
-    BlockRecord, NameRecord, Passage, Proposal, ReasonRecord, Release, RestrictionRecord, Snapshot,
-    TrainRecord, TrainStatus,
+    BlockRecord, Fence, NameRecord, Passage, Proposal, ReasonRecord, Release, RestrictionRecord,
+    Snapshot, TrainRecord, TrainStatus,
 };
 pub use texts::Texts;
 pub use validation::SnapshotError;

@@ -53,6 +53,10 @@ pub struct Snapshot {
     pub yield_orders: Vec<YieldOrder>,
     /// One per retired block, ascending.
     pub successions: Vec<Succession>,
+    /// That of the last recovery, or 0.
+    pub fence_duration_ms: u64,
+    /// All fences, by ascending block.
+    pub fences: Vec<Fence>,
 }
 
 impl Snapshot {
@@ -144,6 +148,17 @@ pub struct Release {
     pub block: BlockId,
     /// The batch time of the release.
     pub released_at_ms: u64,
+}
+
+/// A block that an earlier epoch may still permit to a train, so that it is never clear (rule 28).
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Fence {
+    /// The block.
+    pub block: BlockId,
+    /// The time after which a report ends the fence, or `None` until the sensor's first report.
+    pub ends_at_ms: Option<u64>,
 }
 
 /// A train's state.

@@ -82,6 +82,13 @@ fn build_snapshot() -> Snapshot {
         expiry_count: 4,
         is_paused: false,
     });
+    snapshot.fence_duration_ms = 500;
+    snapshot.fences = [(1, None), (99, Some(10_500))]
+        .map(|(block, ends_at_ms)| Fence {
+            block: BlockId(block),
+            ends_at_ms,
+        })
+        .into();
     snapshot.successions.push(Succession {
         retired: BlockId(80),
         successors: vec![BlockId(99)],
@@ -151,6 +158,10 @@ fn each_defect_is_rejected() {
         ("BlockId(100)", |state| state.releases[1].block.0 = 100),
         ("3999", |state| state.releases[0].released_at_ms = 3999),
         ("10001", |state| state.releases[0].released_at_ms = 10_001),
+        ("fences are not", |state| state.fences[1].block.0 = 1),
+        ("unknown or clear block", |state| state.fences[0].block.0 = 0),
+        ("unknown or clear block", |state| state.fences[1].block.0 = 100),
+        ("Some(10500)", |state| state.fence_duration_ms = 499),
         ("train_count=1", |state| state.trains.truncate(1)),
         ("path_length=65", |state| state.trains[0].path.push(SegmentId(128))),
         ("unknown segment=200", |state| state.trains[1].path.push(SegmentId(200))),

@@ -216,8 +216,8 @@ fn write_report(output: &mut impl Write, report: &RecoveryReport) -> io::Result<
     }
     writeln!(
         output,
-        "A permission of the old epoch lasts up to {} ms.",
-        report.longest_lifetime_ms
+        "The old epoch may still grant, so each block is Unknown or Occupied until {} ms after its sensor's first report.",
+        report.fence_duration_ms
     )?;
     write_stops(output, &report.stops)?;
     for error in report

@@ -197,10 +197,15 @@ impl Run<'_> {
 
     fn run_change(&mut self) -> Result<(), String> {
         let (next, successions) = self.generator.generate_change(&self.model);
+        let fence_count = self.model.state.fences.len();
         let result = self.compare(&("change", next.parameters, &successions), |authority| {
             authority.apply_change(&next, &successions)
         })?;
         self.coverage.record_change(!successions.is_empty(), result);
+        self.coverage.count_if(
+            self.model.state.fences.len() > fence_count,
+            "28: fence of a successor",
+        );
         if result.is_ok() {
             self.run_monitor(|monitor| monitor.check_change(&next, &successions))?;
         }
@@ -211,6 +216,7 @@ impl Run<'_> {
         let recovery = Recovery {
             epoch: self.model.state.next_serial.epoch + self.generator.choose(&[1, 2]),
             may_have_lost_answers: self.generator.draw_bool(0.7),
+            fence_duration_ms: self.generator.choose(&[0, 0, 1, 1_000, 20_000]),
         };
         let restriction_count = self.model.state.restrictions.len();
         self.compare(&recovery, |authority| authority.apply_recovery(recovery))?;
@@ -228,7 +234,12 @@ impl Run<'_> {
     fn run_reports(&mut self) {
         let reports = self.generator.generate_reports(&self.model);
         let withholding_count = self.model.state.withholdings.len();
+        let fence_count = self.model.state.fences.len();
         self.model.apply_reports(&reports);
+        self.coverage.count_if(
+            self.model.state.fences.len() < fence_count,
+            "28: fence ended by a report",
+        );
         self.coverage.count_if(
             self.model.state.withholdings.len() < withholding_count,
             "23: withholding ended by a report",

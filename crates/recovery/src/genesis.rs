@@ -40,17 +40,12 @@ pub(super) struct RecoveredState<'a> {
 }
 
 impl RecoveredState<'_> {
-    /// Returns the genesis of `epoch`: this state with `changes`, and with all trains stopped.
+    /// Returns the genesis of `recovery.epoch`: this state with `changes`, and with all trains stopped.
     pub fn stop_trains(
         &self,
         changes: &mut ChangeLog,
-        epoch: u32,
-        may_have_lost_answers: bool,
+        recovery: Recovery,
     ) -> Result<(SnapshotImage, Stops)> {
-        let recovery = Recovery {
-            epoch,
-            may_have_lost_answers,
-        };
         let (cluster, implementations) = (
             self.state.chain().get_cluster(0),
             Implementation::list_all(),
@@ -62,8 +57,8 @@ impl RecoveredState<'_> {
         let (genesis, implementation) = find_majority_image(&implementations, height, |it| {
             Ok(restore_state(it, self.image)?.create_epoch_genesis(recovery)?)
         })?;
-        let stops = list_stops(&restore_state(implementation, &genesis)?, epoch)?;
-        if may_have_lost_answers {
+        let stops = list_stops(&restore_state(implementation, &genesis)?, recovery.epoch)?;
+        if recovery.may_have_lost_answers {
             changes.withdraw_proposals();
         }
         Ok((replace_snapshot_changes(&genesis, changes)?, stops))

@@ -17,6 +17,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
+use vumara_authority::Recovery;
 use vumara_change::{PublishedChange, ReplicaAddresses, ReplicaChange};
 use vumara_config::{ClusterConfig, ClusterDirectory, EpochKey, RefusedKeys};
 use vumara_protocol::{BatchId, MATCH_QUORUM, MAX_FAULTY_COUNT, ReplicaId};
@@ -84,8 +85,8 @@ pub struct RecoveryReport {
     pub generated_keys: Vec<ReplicaId>,
     /// The moves and implementations that an input of a discarded epoch claims, and that the new epoch lacks.
     pub unverified_changes: Vec<ReplicaChange>,
-    /// The longest `permission_lifetime_ms` of any configuration that the inputs show.
-    pub longest_lifetime_ms: u64,
+    /// How long after its sensor's first report in the new epoch a block can become clear.
+    pub fence_duration_ms: u64,
     /// What stops the trains.
     pub stops: Stops,
 }
@@ -179,7 +180,21 @@ pub fn recover_cluster(
         state: &state,
         image: &image,
     };
-    let (genesis, stops) = recovered.stop_trains(&mut changes, epoch, may_have_lost_answers)?;
+    let old_chain = std::cmp::max_by_key(&inputs.links, state.chain(), |chain| chain.number());
+    // A forged link can only lengthen the fence, within the parameters' ranges.
+    let fence_duration_ms = (old_chain.iter_links())
+        .chain(unverified_links.iter().map(|(link, _)| link))
+        .map(|link| link.amendment.parameters)
+        .filter(|parameters| parameters.validate_inherited(u32::MAX).is_ok())
+        .chain([initial.parameters])
+        .map(|parameters| Recovery::compute_fence_duration_ms(&parameters))
+        .fold(0, u64::max);
+    let recovery = Recovery {
+        epoch,
+        may_have_lost_answers,
+        fence_duration_ms,
+    };
+    let (genesis, stops) = recovered.stop_trains(&mut changes, recovery)?;
     let mut public_keys = initial.get_public_keys();
     let mut generated_keys = BTreeMap::new();
     for (replica, public_key) in ReplicaId::all().zip(&mut public_keys) {
@@ -192,7 +207,6 @@ pub fn recover_cluster(
                 generated_keys.entry(replica).or_insert(key).public_key()
             });
     }
-    let old_chain = std::cmp::max_by_key(&inputs.links, state.chain(), |chain| chain.number());
     let mut discarded_replacements = Vec::from_iter(
         (unverified_links.iter()).filter_map(|(link, _)| link.amendment.get_new_key()),
     );
@@ -226,13 +240,7 @@ pub fn recover_cluster(
         }
         Ok(())
     })?;
-    // A forged link can only lengthen the wait within the parameter's range, or cause a warning.
     let unverified_links = unverified_links.iter().map(|(link, _)| link);
-    let longest_lifetime_ms = (old_chain.iter_links().chain(unverified_links.clone()))
-        .map(|link| link.amendment.parameters)
-        .filter(|parameters| parameters.validate_inherited(u32::MAX).is_ok())
-        .map(|parameters| parameters.permission_lifetime_ms)
-        .fold(initial.parameters.permission_lifetime_ms, u64::max);
     let mut unverified_changes = Vec::new();
     for change in unverified_links.filter_map(|link| link.amendment.replica.clone()) {
         let entry = cluster.get_replica(change.index);
@@ -251,7 +259,7 @@ pub fn recover_cluster(
         may_have_lost_answers,
         generated_keys: generated_keys.into_keys().collect(),
         unverified_changes,
-        longest_lifetime_ms,
+        fence_duration_ms,
         stops,
     })
 }

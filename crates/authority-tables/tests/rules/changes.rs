@@ -89,6 +89,7 @@ fn recovery_stops_held_permit_blocks_under_unused_identifiers() {
     fixture.authority.apply_recovery(Recovery {
         epoch: 1,
         may_have_lost_answers: true,
+        fence_duration_ms: 0,
     });
     let records = fixture.authority.export_snapshot().restrictions.into_iter();
     let restrictions: Vec<_> = records

@@ -21,6 +21,7 @@ impl SafetyMonitor {
             self.passages.retain_passages(train, is_live);
         }
         self.extend_closures(successions);
+        self.fence_successors(successions);
         self.prune_withholdings();
         if next.parameters.report_max_age_ms > self.configuration.parameters.report_max_age_ms {
             self.invalidate_expired_reports();
@@ -41,6 +42,7 @@ impl SafetyMonitor {
 
     /// Applies a recovery to the tables.
     pub fn apply_recovery(&mut self, recovery: Recovery) {
+        self.fence_blocks(recovery.fence_duration_ms);
         if recovery.may_have_lost_answers {
             for train in (0..self.configuration.train_count).map(TrainId) {
                 self.withdraw_permit(train);

@@ -2,6 +2,7 @@
 
 mod changes;
 mod commands;
+mod fences;
 mod passages;
 mod requests;
 #[cfg(test)]
@@ -56,6 +57,8 @@ pub struct SafetyMonitor {
     closure_counts: HashMap<BlockId, u32>,
     passages: PassageTable,
     withholdings: BTreeMap<BlockId, Withholding>,
+    fence_duration_ms: u64,
+    fence_ends_ms: BTreeMap<BlockId, Option<u64>>,
 }
 
 impl SafetyMonitor {
@@ -94,6 +97,10 @@ impl SafetyMonitor {
                 .withholdings
                 .iter()
                 .map(|&it| (it.block, it))
+                .collect(),
+            fence_duration_ms: snapshot.fence_duration_ms,
+            fence_ends_ms: (snapshot.fences.iter())
+                .map(|it| (it.block, it.ends_at_ms))
                 .collect(),
         };
         for succession in &snapshot.successions {
@@ -171,10 +178,11 @@ impl SafetyMonitor {
             block.date_ms = report.timestamp_ms.min(self.batch_time_ms);
         }
         self.end_withholdings(reports);
+        self.apply_fences(reports);
     }
 
-    /// Validates `snapshot` and compares its clocks, reports, releases, trains, closures, passages and
-    /// withholdings with the tables. It takes linear time, so call it on a clone, on another thread.
+    /// Validates `snapshot` and compares its clocks, reports, releases, trains, closures, passages,
+    /// withholdings and fences with the tables. It takes linear time, so call it on a clone, on another thread.
     pub fn check_snapshot(&self, snapshot: &Snapshot) -> Result<(), Violation> {
         snapshot.validate(&self.configuration)?;
         let fail = |part: String| Err(Violation::SnapshotMismatch { part });
@@ -212,6 +220,11 @@ impl SafetyMonitor {
         }
         if !self.iter_withholdings().eq(&snapshot.withholdings) {
             return fail("the withholdings".into());
+        }
+        if self.fence_duration_ms != snapshot.fence_duration_ms
+            || !self.iter_fences().eq(snapshot.fences.iter().copied())
+        {
+            return fail("the fences".into());
         }
         let retired_indexes = (0..self.blocks.len()).filter(|&index| self.blocks[index].is_retired);
         if !retired_indexes.eq(snapshot.successions.iter().map(|it| it.retired.index())) {

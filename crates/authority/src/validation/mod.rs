@@ -46,7 +46,25 @@ impl Snapshot {
         self.validate_withholdings(configuration)?;
         self.validate_tickets(configuration)?;
         self.validate_yield_orders()?;
+        self.validate_fences()?;
         self.validate_texts()
+    }
+
+    fn validate_fences(&self) -> Validation {
+        require!(
+            (self.fences).is_sorted_by(|left, right| left.block < right.block),
+            "fences are not in strictly ascending order"
+        );
+        let latest_end_ms = self.batch_time_ms.saturating_add(self.fence_duration_ms);
+        for fence in &self.fences {
+            require!(
+                (self.blocks.get(fence.block.index()))
+                    .is_some_and(|it| !matches!(it, BlockRecord::Clear { .. }))
+                    && (self.is_retired(fence.block) || fence.ends_at_ms <= Some(latest_end_ms)),
+                "{fence:?} has an unknown or clear block, or an invalid time"
+            );
+        }
+        Ok(())
     }
 
     fn validate_blocks(&self, configuration: &Configuration) -> Validation {

@@ -31,6 +31,8 @@ pub(super) const SITUATIONS: &[&str] = &[
     "27: open block",
     "27: block with a holder",
     "27: quota exceeded",
+    "28: fence ended by a report",
+    "28: fence of a successor",
     "28: stop of blocks held on sight",
 ];
 

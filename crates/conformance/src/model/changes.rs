@@ -97,6 +97,7 @@ impl Model {
     pub(super) fn execute_change(&mut self, next: &Configuration, successions: &[Succession]) {
         for succession in successions {
             self.retire_block(succession);
+            self.fence_successors(succession);
         }
         let (state, previous) = (&mut self.state, self.configuration.parameters);
         for record in &mut state.restrictions {
@@ -214,6 +215,7 @@ impl Model {
         self.state.next_serial.epoch = recovery.epoch;
         self.state.proposals.clear();
         self.state.tickets.clear();
+        self.fence_blocks(recovery.fence_duration_ms);
         self.state.min_command_ms = self.state.batch_time_ms.saturating_add(1);
         self.impose_recovery_stop(Restriction::StopAll, Recovery::STOP_REASON);
         if !recovery.may_have_lost_answers {

@@ -5,6 +5,7 @@ mod areas;
 mod changes;
 mod claims;
 mod commands;
+mod fences;
 mod passages;
 mod queries;
 mod queue;
@@ -62,10 +63,12 @@ impl Authority for Model {
         let (parameters, time_ms) = (self.configuration.parameters, self.state.batch_time_ms);
         for report in reports {
             self.end_withholding(report);
+            self.update_fence(report);
+            let is_fenced = self.is_fenced(report.block);
             let lead_ms = report.timestamp_ms.saturating_sub(time_ms);
             let age_ms = time_ms.saturating_sub(report.timestamp_ms);
             self.state.blocks[report.block.index()] = match report.state {
-                SensorState::Clear if lead_ms <= parameters.report_max_lead_ms => {
+                SensorState::Clear if !is_fenced && lead_ms <= parameters.report_max_lead_ms => {
                     record_clear(age_ms, parameters.report_max_age_ms)
                 }
                 SensorState::Clear | SensorState::Disturbed => BlockRecord::Disturbed,

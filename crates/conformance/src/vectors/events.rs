@@ -2,8 +2,8 @@
 
 use vumara_authority::SensorState::{Clear, Disturbed, Occupied};
 use vumara_authority::{
-    BlockId, ChangeConflict, Command, CommandRefusal as Refusal, CommandReply, Detection, Layout,
-    Recovery, RequestRefusal, Restriction, RestrictionId, TrainId,
+    AuthorityEnd, BlockId, ChangeConflict, Command, CommandRefusal as Refusal, CommandReply,
+    Detection, Layout, Obstacle, Recovery, RequestRefusal, Restriction, RestrictionId, TrainId,
 };
 
 use super::{
@@ -206,6 +206,7 @@ pub fn recovery_stops_all_trains(subject: Subject) {
         fixture.apply_recovery(Recovery {
             epoch: 1,
             may_have_lost_answers,
+            fence_duration_ms: 0,
         });
         fixture.advance_time(1);
         fixture.expect_proposal(1, &BEGIN_REMOVAL);
@@ -228,4 +229,57 @@ pub fn recovery_stops_all_trains(subject: Subject) {
         let expected_permit = build_blocks(if may_have_lost_answers { 1..2 } else { 1..3 });
         assert_eq!(fixture.export_snapshot().trains[0].permit, expected_permit);
     }
+}
+
+/// Rule 28: an earlier epoch may permit a block until its sensor has been in this one for the duration.
+pub fn recovery_fences_each_block_from_its_first_report(subject: Subject) {
+    let mut fixture = subject.start_line();
+    fixture.expect_grant(0, &[0, 2]);
+    fixture.apply_recovery(Recovery {
+        epoch: 1,
+        may_have_lost_answers: true,
+        fence_duration_ms: 30_000,
+    });
+    fixture.advance_time(1);
+    fixture.confirm_command(&lift_restriction(u32::MAX));
+    let expect_detections = |fixture: &mut Fixture, held_detection, is_extended: bool| {
+        let unknown = AuthorityEnd::Obstructed {
+            block: BlockId(2),
+            obstacle: Obstacle::Unknown,
+        };
+        let reply = match is_extended {
+            true => fixture.expect_grant(0, &[0, 2, 4]),
+            false => fixture.expect_move(0, &[0, 2, 4], 2, unknown),
+        };
+        let detections = [0, 1].map(|index| reply.authority[index].detection);
+        assert_eq!(detections, [Detection::Occupied, held_detection]);
+    };
+    expect_detections(&mut fixture, Detection::Unknown, false);
+    fixture.report([1], Clear);
+    fixture.advance_time(30_000);
+    fixture.report([1, 2], Clear);
+    fixture.advance_time(1);
+    fixture.report_at([1], Clear, fixture.time_ms + 1);
+    expect_detections(&mut fixture, Detection::Unknown, false);
+    fixture.report([1, 2], Clear);
+    expect_detections(&mut fixture, Detection::Clear, false);
+    fixture.advance_time(30_000);
+    fixture.report([1, 2], Clear);
+    expect_detections(&mut fixture, Detection::Clear, true);
+
+    fixture.report([9], Occupied);
+    fixture.advance_time(30_001);
+    fixture.report([9], Occupied);
+    fixture.impose_restriction(1, close_blocks(8..10));
+    let successions = [
+        build_succession(8, [100], true),
+        build_succession(9, [101], true),
+    ];
+    assert_eq!(
+        fixture.apply_change(extend_line(&fixture, 102), &successions),
+        Ok(())
+    );
+    let fences = fixture.export_snapshot().fences;
+    let is_fenced = |block| fences.iter().any(|it| it.block == BlockId(block));
+    assert_eq!([8, 9, 100, 101].map(is_fenced), [true, false, true, false]);
 }

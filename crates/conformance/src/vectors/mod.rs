@@ -131,6 +131,7 @@ macro_rules! for_all_vectors {
             change_limits_inherited_blocks
             stop_order_follows_successions
             recovery_stops_all_trains
+            recovery_fences_each_block_from_its_first_report
             cambrian_restart_keeps_restrictions
             hong_kong_failover_keeps_crossing_conflicts
             wmata_false_clear_under_a_train_frees_nothing

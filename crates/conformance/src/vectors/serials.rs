@@ -26,6 +26,7 @@ pub fn serial_names_one_object(subject: Subject) {
     fixture.apply_recovery(Recovery {
         epoch: 3,
         may_have_lost_answers: true,
+        fence_duration_ms: 0,
     });
     fixture.advance_time(1);
     fixture.impose_restriction(1, Restriction::StopAll);

@@ -602,6 +602,7 @@ fn lift_of_a_restriction_that_a_recovery_lost_applies_to_no_later_one() {
         let recovery = Recovery {
             epoch: 1,
             may_have_lost_answers: true,
+            fence_duration_ms: 0,
         };
         let genesis = machine.state.create_epoch_genesis(recovery).unwrap();
         machine.state =

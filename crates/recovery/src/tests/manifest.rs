@@ -214,7 +214,7 @@ fn no_key_of_a_discarded_epoch_stays_valid() {
         |(epoch, index, signer)| {
             let mut amendment = fixture.create_amendment();
             amendment.number = epoch;
-            amendment.parameters.permission_lifetime_ms = 100_000;
+            amendment.parameters.removal_wait_ms = 200_000;
             amendment.replica.as_mut().unwrap().public_key = Some(keys[index].public_key());
             sign_link(&fixture, epoch, amendment, signer)
         },
@@ -249,14 +249,14 @@ fn no_key_of_a_discarded_epoch_stays_valid() {
         (new.epoch, new.roster, new.parameters),
         (4, old.roster, old.parameters)
     );
-    assert_eq!(report.longest_lifetime_ms, 100_000);
+    assert_eq!(report.fence_duration_ms, 210_000);
 }
 
 impl Fixture {
-    /// Returns the first link of epoch 1, which replaces the key of `replica` and raises the lifetime.
+    /// Returns the first link of epoch 1, which replaces the key of `replica` and raises the removal wait.
     fn sign_later_replacement(&self, replica: ReplicaId, key: SigningKey) -> SignedLink {
         let mut amendment = self.create_amendment();
-        amendment.parameters.permission_lifetime_ms = 100_000;
+        amendment.parameters.removal_wait_ms = 200_000;
         let change = amendment.replica.as_mut().unwrap();
         (change.index, change.public_key) = (replica, Some(key.public_key()));
         sign_later_link(self, amendment, None)
@@ -311,7 +311,7 @@ fn the_links_of_a_discarded_epoch_need_no_file_of_changes() {
             fixture.write_later_survivor(&[LogRecord::Batch(Arc::new(batch))], &[])
         };
         let report = fixture.recover_beside(&later, true).unwrap();
-        assert_eq!(report.longest_lifetime_ms, 100_000);
+        assert_eq!(report.fence_duration_ms, 210_000);
     }
 }
 
