@@ -84,6 +84,10 @@ impl BlockTable {
         self.dates_ms[index] = report.timestamp_ms.min(batch_time_ms);
     }
 
+    pub fn store_disturbance(&mut self, block: BlockId) {
+        self.states[block.index()] = Some(SensorState::Disturbed);
+    }
+
     pub fn store_release(&mut self, block: BlockId, released_at_ms: u64) {
         self.has_release[block.index()] = true;
         self.release_times_ms[block.index()] = released_at_ms;

@@ -108,6 +108,7 @@ impl Tables {
     fn retire_blocks(&mut self, successions: &[Succession]) {
         for succession in successions {
             self.successions.merge_succession(succession);
+            self.fences.apply_succession(succession);
             self.tickets.delete_by_block(succession.retired);
         }
         let is_retired = |block| self.successions.is_retired(block);

@@ -8,6 +8,7 @@ mod changes;
 mod checks;
 mod commands;
 mod extension;
+mod fences;
 mod imposition;
 mod obstacles;
 mod paged;
@@ -30,11 +31,12 @@ use std::hint::black_box;
 
 use vumara_authority::{
     Authority, BlockId, ChangeConflict, Command, CommandHeader, CommandReply, Configuration,
-    DispatcherId, Outcome, Recovery, Removal, Report, Request, SegmentId, Serial, Snapshot,
-    Succession, Texts, TrainId, TrainReply,
+    DispatcherId, Outcome, Recovery, Removal, Report, Request, SegmentId, SensorState, Serial,
+    Snapshot, Succession, Texts, TrainId, TrainReply,
 };
 
 use blocks::BlockTable;
+use fences::FenceTable;
 use paged::PagedArray;
 use passages::PassageTable;
 use proposals::ProposalTable;
@@ -67,6 +69,7 @@ struct Tables {
     queue_cache: QueueCache,
     yield_orders: YieldTable,
     successions: SuccessionTable,
+    fences: FenceTable,
     texts: Texts,
     min_command_ms: u64,
     next_serial: Serial,
@@ -99,6 +102,11 @@ impl Authority for Tables {
         for report in reports {
             self.withholdings.apply_report(report, self.batch_time_ms);
             self.blocks.store_report(report, self.batch_time_ms);
+            if self.fences.apply_report(report, self.batch_time_ms)
+                && report.state == SensorState::Clear
+            {
+                self.blocks.store_disturbance(report.block);
+            }
         }
     }
 

@@ -1,14 +1,29 @@
 //! The beginning of an epoch (rule 28).
 
-use vumara_authority::{Recovery, Restriction, RestrictionId, RestrictionRecord, TrainId};
+use vumara_authority::{
+    BlockId, Detection, Recovery, Restriction, RestrictionId, RestrictionRecord, TrainId,
+};
 
 use crate::{ProposalTable, Tables};
 
 impl Tables {
+    fn fence_blocks(&mut self, duration_ms: u64) {
+        self.fences.duration_ms = duration_ms;
+        for block in (0..self.configuration.layout.block_count()).map(BlockId) {
+            if self.contains_block(block) {
+                self.fences.store_fence(block);
+            }
+            if self.blocks.get_detection(block, self.batch_time_ms) == Detection::Clear {
+                self.blocks.store_disturbance(block);
+            }
+        }
+    }
+
     pub(crate) fn execute_recovery(&mut self, recovery: Recovery) {
         self.next_serial.epoch = recovery.epoch;
         self.min_command_ms = self.batch_time_ms.saturating_add(1);
         self.proposals = ProposalTable::from_records(&self.configuration, &[]);
+        self.fence_blocks(recovery.fence_duration_ms);
         let max_id = RestrictionId(u32::MAX);
         let mut id = self.impose_recovery_stop(max_id, Restriction::StopAll, Recovery::STOP_REASON);
         for train in (0..self.configuration.train_count).map(TrainId) {

@@ -3,7 +3,7 @@
 use vumara_authority::{Configuration, RestrictionId, Snapshot, Texts, TrainId};
 
 use crate::{
-    BlockTable, PagedArray, PassageTable, ProposalTable, QueueCache, RestrictionTable,
+    BlockTable, FenceTable, PagedArray, PassageTable, ProposalTable, QueueCache, RestrictionTable,
     SuccessionTable, Tables, TicketTable, TrainTable, WithholdingTable, YieldTable,
 };
 
@@ -42,6 +42,7 @@ impl Tables {
             queue_cache: QueueCache::default(),
             yield_orders: YieldTable::from_records(&snapshot.yield_orders),
             successions: SuccessionTable::from_records(&snapshot.successions),
+            fences: FenceTable::from_snapshot(snapshot),
             texts: Texts::restore(snapshot),
             min_command_ms: snapshot.min_command_ms,
             next_serial: snapshot.next_serial,
@@ -76,6 +77,8 @@ impl Tables {
             tickets: self.tickets.export_records(self.batch_time_ms),
             yield_orders: self.yield_orders.export_records(),
             successions: self.successions.export_records(),
+            fence_duration_ms: self.fences.duration_ms,
+            fences: self.fences.export_records(),
         }
     }
 }
