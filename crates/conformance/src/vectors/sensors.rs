@@ -152,7 +152,7 @@ pub fn snapshot_has_the_specified_bytes(subject: Subject) {
     fixture.impose_restriction(9, limit_speed([3], 80));
     fixture.confirm_command(&permit_on_sight(0, [2]));
     fixture.expect_proposal(2, &lift_restriction(9));
-    let expected: [&[u8]; 15] = [
+    let expected: [&[u8]; 16] = [
         &[0, 0x10, 0, 0, 0, 0, 0, 0, 0xe8, 3, 0, 0, 0, 0, 0, 0],
         &[4, 0, 0, 0, 1, 2, 0, 2, 3, 0],
         &[1, 0, 0, 0, 0, 0, 0, 0, 0, 0x10, 0, 0, 0, 0, 0, 0],
