@@ -7,6 +7,7 @@
 mod borders;
 mod commands;
 mod extension;
+mod fences;
 mod obstacles;
 mod paged_vec;
 mod passages;
@@ -27,8 +28,8 @@ mod withholdings;
 
 use vumara_authority::{
     Authority, ChangeConflict, Command, CommandHeader, CommandReply, Configuration, Detection,
-    DispatcherId, Outcome, Recovery, Report, Request, Snapshot, Succession, TrainId, TrainReply,
-    Withholding,
+    DispatcherId, Outcome, Recovery, Report, Request, SensorState, Snapshot, Succession, TrainId,
+    TrainReply, Withholding,
 };
 
 use crate::state::State;
@@ -46,9 +47,16 @@ impl Authority for State {
     }
 
     fn apply_reports(&mut self, reports: &[Report]) {
+        let has_fences = !self.fences.is_empty();
         for report in reports {
             self.sensors.store_report(report, self.time_ms);
             self.withholdings.apply_report(report, self.time_ms);
+            if has_fences
+                && self.fences.apply_report(report, self.time_ms)
+                && report.state == SensorState::Clear
+            {
+                self.sensors.store_disturbed(report.block);
+            }
         }
     }
 

@@ -105,6 +105,7 @@ pub fn commit_reconfiguration(
     state.proposals.reconfigure(next);
     state.restrictions.reconfigure(next);
     state.withholdings = WithholdingStore::import(next, &state.withholdings.export(time_ms));
+    state.fences.reconfigure(next, successions);
     state.successions.merge_successions(next, successions);
     for (&id, inheritance) in inheritances {
         state.restrictions.apply_inheritance(id, inheritance);

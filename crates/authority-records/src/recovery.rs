@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use vumara_authority::{Recovery, Restriction, RestrictionId, RestrictionRecord, TrainId};
+use vumara_authority::{BlockId, Recovery, Restriction, RestrictionId, RestrictionRecord, TrainId};
 
 use crate::state::{Change, State};
 
@@ -10,6 +10,7 @@ pub fn begin_epoch(state: &mut State, recovery: Recovery) {
     state.next_serial.epoch = recovery.epoch;
     state.min_command_ms = state.time_ms.saturating_add(1);
     state.proposals.delete_all();
+    fence_blocks(state, recovery.fence_duration_ms);
 
     let layout = &state.configuration.layout;
     let mut stops = vec![(Restriction::StopAll, Recovery::STOP_REASON)];
@@ -49,5 +50,17 @@ pub fn begin_epoch(state: &mut State, recovery: Recovery) {
             creation: state.build_creation(None, false),
         };
         state.commit_change(Change::InsertRestriction(record, reason.to_owned()));
+    }
+}
+
+fn fence_blocks(state: &mut State, duration_ms: u64) {
+    state.fences.duration_ms = duration_ms;
+    for block in (0..state.configuration.layout.block_count()).map(BlockId) {
+        if state.contains_block(block) {
+            state.fences.insert_fence(block, None);
+        }
+        if state.sensors.is_clear(block, state.time_ms) {
+            state.sensors.store_disturbed(block);
+        }
     }
 }

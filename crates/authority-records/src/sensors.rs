@@ -121,6 +121,10 @@ impl SensorStore {
         };
     }
 
+    pub fn store_disturbed(&mut self, block: BlockId) {
+        self.codes[block.index()] = DISTURBED;
+    }
+
     /// Advances the base time of `group` to `base_ms`, and discards the reports dated before it.
     #[cold]
     fn rebase_group(&mut self, group: usize, base_ms: u64) {

@@ -7,6 +7,7 @@ use vumara_authority::{
     RestrictionId, RestrictionRecord, Serial, Snapshot, Texts, TrainId, YieldOrder,
 };
 
+use crate::fences::FenceStore;
 use crate::proposals::ProposalStore;
 use crate::restrictions::RestrictionStore;
 use crate::sensors::SensorStore;
@@ -47,6 +48,7 @@ pub struct State {
     pub texts: Texts,
     pub tickets: TicketStore,
     pub withholdings: WithholdingStore,
+    pub fences: FenceStore,
     pub successions: SuccessionStore,
     pub history: Arc<IdentifierHistory>,
     pub restrictions: RestrictionStore,
@@ -67,6 +69,7 @@ impl State {
             texts: Texts::restore(snapshot),
             tickets: TicketStore::import(configuration, snapshot),
             withholdings: WithholdingStore::import(configuration, &snapshot.withholdings),
+            fences: FenceStore::import(configuration, snapshot),
             successions: SuccessionStore::import(configuration, &snapshot.successions),
             history: Arc::new(IdentifierHistory::import(snapshot)),
             restrictions: RestrictionStore::import(configuration, snapshot),
@@ -102,6 +105,8 @@ impl State {
             tickets: self.tickets.export(self.time_ms),
             yield_orders: self.trains.export_yield_orders(),
             successions: self.successions.export(),
+            fence_duration_ms: self.fences.duration_ms,
+            fences: self.fences.export(),
         }
     }
 
