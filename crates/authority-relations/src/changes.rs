@@ -42,6 +42,7 @@ impl Database {
 
         self.inherit_restrictions(inheritance);
         self.inherit_covers(successions);
+        self.fences.insert_inherited(successions);
         self.retire_blocks(successions);
         let previous = self.configuration.parameters;
         if next.parameters.confirmation_window_ms != previous.confirmation_window_ms {

@@ -6,6 +6,7 @@
 mod changes;
 mod commands;
 mod extension;
+mod fences;
 mod passages;
 mod proposals;
 mod queries;
@@ -50,10 +51,12 @@ impl Authority for Database {
     fn apply_reports(&mut self, reports: &[Report]) {
         let time_ms = self.time_ms;
         let max_lead_ms = self.configuration.parameters.report_max_lead_ms;
+        let has_fences = !self.fences.is_empty();
         self.observed.upsert_all(reports.iter().map(|report| {
+            let is_fenced = has_fences && self.fences.apply_report(report, time_ms);
             let lead_ms = report.timestamp_ms.saturating_sub(time_ms);
             let observation = match report.state {
-                SensorState::Clear if lead_ms <= max_lead_ms => {
+                SensorState::Clear if lead_ms <= max_lead_ms && !is_fenced => {
                     Observation::Clear((report.timestamp_ms - lead_ms).into())
                 }
                 SensorState::Clear | SensorState::Disturbed => Observation::Disturbed,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use vumara_authority::{Recovery, Restriction, RestrictionId, RestrictionRecord, TrainId};
 
-use crate::schema::Database;
+use crate::schema::{Database, Observation};
 
 impl Database {
     pub fn execute_recovery(&mut self, recovery: Recovery) {
@@ -12,6 +12,16 @@ impl Database {
         self.proposes = Default::default();
         self.tickets = Default::default();
         self.min_command_ms = self.time_ms.saturating_add(1);
+
+        self.fences.duration_ms = recovery.fence_duration_ms;
+        for block in self.configuration.layout.blocks() {
+            if !self.is_retired(block) {
+                self.fences.upsert(block, None);
+            }
+            if self.is_clear(block) {
+                self.observed.upsert(block, Observation::Disturbed);
+            }
+        }
 
         let mut stops = vec![(Restriction::StopAll, Recovery::STOP_REASON)];
         if recovery.may_have_lost_answers {

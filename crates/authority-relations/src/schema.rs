@@ -11,6 +11,7 @@ use vumara_authority::{
 };
 
 use crate::{
+    fences::Fences,
     passages::Passages,
     proposals::Proposes,
     relation::{GroupedRelation, Key, UniqueRelation},
@@ -93,6 +94,7 @@ pub struct Database {
     /// Every batch writes keys from the whole range. Large pages amortize the atomic
     /// copy-on-write check, which would otherwise serialize the cache misses of the writes.
     pub observed: UniqueRelation<BlockId, Observation, 16_384>,
+    pub fences: Fences,
     pub released: UniqueRelation<BlockId, PackedTime>,
     pub holds: GroupedRelation<TrainId, PathTuple>,
     /// The index of `holds` by block.

@@ -19,6 +19,7 @@ pub fn import_snapshot(configuration: &Configuration, snapshot: &Snapshot) -> Da
         next_serial: snapshot.next_serial,
         ticket_count: snapshot.ticket_count,
         observed: Default::default(),
+        fences: Default::default(),
         released: Default::default(),
         holds: Default::default(),
         held_by: Default::default(),
@@ -89,6 +90,10 @@ pub fn import_snapshot(configuration: &Configuration, snapshot: &Snapshot) -> Da
             .successions
             .upsert(tuple.retired, Arc::new(tuple.clone()));
     }
+    database.fences.duration_ms = snapshot.fence_duration_ms;
+    for fence in &snapshot.fences {
+        database.fences.upsert(fence.block, fence.ends_at_ms);
+    }
     database
 }
 
@@ -153,6 +158,11 @@ pub fn export_snapshot(database: &Database) -> Snapshot {
             .blocks()
             .filter_map(|block| database.successions.get(block))
             .map(|tuple| Succession::clone(tuple))
+            .collect(),
+        fence_duration_ms: database.fences.duration_ms,
+        fences: layout
+            .blocks()
+            .filter_map(|block| database.fences.get(block))
             .collect(),
     }
 }
