@@ -55,6 +55,7 @@ impl BitsetAuthority {
         (self.proposals).resize_with(next.dispatcher_count as usize, Default::default);
         (self.restrictions).replace_words(inheritance, &mut self.planes);
         self.retire_blocks(successions);
+        self.inherit_fences(successions);
         self.expire_withholdings();
         Ok(())
     }

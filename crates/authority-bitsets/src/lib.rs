@@ -4,6 +4,7 @@
 mod changes;
 mod commands;
 mod extension;
+mod fences;
 mod holders;
 mod mask;
 mod obstacles;
@@ -110,6 +111,9 @@ struct BitsetAuthority {
     release_times_ms: Vec<u64>,
     /// Meaningful where `Plane::Held` is set.
     owners: Vec<u32>,
+    /// Meaningful where `Plane::FenceEnding` is set. Empty while no fence exists.
+    fence_ends_ms: Vec<u64>,
+    fence_duration_ms: u64,
     trains: Vec<Train>,
     /// The trains that have a passage.
     passage_trains: BTreeSet<TrainId>,
@@ -208,8 +212,12 @@ impl Authority for BitsetAuthority {
         let latest_ms =
             (self.time_ms).saturating_add(self.configuration.parameters.report_max_lead_ms);
         for report in reports {
+            let is_fenced =
+                self.planes.get_bit(Plane::Fenced, report.block) && self.advance_fence(report);
             let state = match report.state {
-                SensorState::Clear if report.timestamp_ms > latest_ms => SensorState::Disturbed,
+                SensorState::Clear if is_fenced || report.timestamp_ms > latest_ms => {
+                    SensorState::Disturbed
+                }
                 state => state,
             };
             self.store_report(report.block, state, report.timestamp_ms.min(self.time_ms));

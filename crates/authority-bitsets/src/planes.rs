@@ -19,6 +19,9 @@ pub(crate) enum Plane {
     Withheld,
     /// A ticket has an entry in the block.
     Awaited,
+    Fenced,
+    /// Meaningful where `Fenced` is set: the fence has an end.
+    FenceEnding,
     Retired,
 }
 
@@ -87,6 +90,16 @@ impl Planes {
         let (word_index, bit) = locate_block(block);
         let others = self.get_word(plane, word_index) & !(1 << bit);
         self.set_word(plane, word_index, others + (u64::from(value) << bit));
+    }
+
+    /// Frees the sparse `plane` if clearing the bit of `block` has emptied it, and returns whether it did.
+    pub(crate) fn release_if_empty(&mut self, plane: Plane, block: BlockId) -> bool {
+        let words = &mut self.sparse[plane as usize - DENSE_PLANE_COUNT];
+        let is_empty = words[locate_block(block).0] == 0 && words.iter().all(|word| *word == 0);
+        if is_empty {
+            *words = Vec::new();
+        }
+        is_empty
     }
 
     /// The mask of the `blocks` whose bit is set in `plane`.

@@ -23,6 +23,8 @@ pub fn restore(configuration: &Configuration, snapshot: &Snapshot) -> Box<dyn Au
         clear_dates_ms: vec![0; block_count],
         release_times_ms: vec![0; block_count],
         owners: vec![0; block_count],
+        fence_ends_ms: Vec::new(),
+        fence_duration_ms: snapshot.fence_duration_ms,
         trains: vec![Train::default(); snapshot.trains.len()],
         passage_trains: Default::default(),
         receivers: Default::default(),
@@ -78,6 +80,9 @@ pub fn restore(configuration: &Configuration, snapshot: &Snapshot) -> Box<dyn Au
     }
     for &withholding in &snapshot.withholdings {
         authority.store_withholding(withholding);
+    }
+    for &fence in &snapshot.fences {
+        authority.store_fence(fence);
     }
     for &order in &snapshot.yield_orders {
         authority.yield_orders.insert(order);
@@ -188,6 +193,10 @@ impl BitsetAuthority {
             tickets: self.tickets.export_tickets(),
             yield_orders: self.yield_orders.list_orders(),
             successions: self.successions.values().cloned().collect(),
+            fence_duration_ms: self.fence_duration_ms,
+            fences: (self.iter_plane(Plane::Fenced))
+                .map(|index| self.get_fence(BlockId(index as u32)))
+                .collect(),
         }
     }
 }
