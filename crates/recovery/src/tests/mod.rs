@@ -445,7 +445,14 @@ fn recover_snapshot(
         image,
     };
     let (genesis, stops) = recovered
-        .stop_trains(&mut Default::default(), 1, may_have_lost_answers)
+        .stop_trains(
+            &mut Default::default(),
+            vumara_authority::Recovery {
+                epoch: 1,
+                may_have_lost_answers,
+                fence_duration_ms: 0,
+            },
+        )
         .unwrap();
     (restore_state(&genesis).export_snapshot().unwrap(), stops)
 }
