@@ -96,6 +96,8 @@ def check_exclusion(arguments):
         stale_directory.mkdir()
         if not arguments.control:
             shutil.copy(cluster.directory / "changes.bin", stale_directory)
+        # If `recover` saw the lost link, the fences would last for its removal wait.
+        (cluster.directory / "changes.bin").unlink()
         recover_from_survivors(cluster)
         for name in ("cluster.toml", "layout.bin"):
             shutil.copy(cluster.directory / name, stale_directory)

@@ -161,6 +161,6 @@ def recover_from_survivors(cluster: Cluster) -> None:
     result = recover_cluster(cluster, (5, 6), "--accept-data-loss")
     assert result.returncode == 0, result.stderr
     install_epoch(cluster)
-    (cluster.directory / "changes.bin").unlink()
+    (cluster.directory / "changes.bin").unlink(missing_ok=True)
     cluster.start_replicas()
     lift_recovery_stop(cluster)
