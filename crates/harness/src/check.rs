@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use vumara_history::{CheckOptions, CheckReport, History, check_history, export_history};
 use vumara_launcher::Interrupt;
 
@@ -19,29 +19,85 @@ pub struct CheckArguments {
     /// Write the report as JSON
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
-    /// Export the history as JSON Lines
+    /// Export the history as JSON Lines. Each area of a network gets its own file, as in
+    /// `history.area-0.jsonl`
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
+    /// Check only this area's history, so that several machines can share a large network
+    #[arg(long, value_name = "NAME")]
+    area: Option<String>,
 }
 
 pub fn run_check(arguments: CheckArguments) -> Result<ExitCode> {
     let interrupt = Interrupt::install()?;
     let report_file = arguments.report.map(OutputFile::create).transpose()?;
-    let history_file = arguments.history.map(OutputFile::create).transpose()?;
-    let (load, outages) = merge_shares(&arguments.directory)?;
+    let history_export = arguments.history.map(HistoryExport::create).transpose()?;
+    let (directory, (load, outages)) = (&arguments.directory, merge_shares(&arguments.directory)?);
     let mut report = Report::new(&load, &outages);
-    report.add_check(check_directory(
-        &arguments.directory,
-        &report,
-        history_file,
-        &interrupt,
-    )?);
+    if let Some(name) = &arguments.area {
+        report.areas.retain(|area| area.name == *name);
+        ensure!(!report.areas.is_empty(), "the run has no area={name:?}");
+        (report.warnings).push(format!("only the history of area={name} is checked"));
+    }
+    for area in &report.areas {
+        let is_own = |path: &&PathBuf| path.parent().is_some_and(|it| it.ends_with(&area.name));
+        for path in load.history_files.iter().filter(is_own) {
+            let path = (directory.join(&area.name)).join(path.file_name().unwrap_or_default());
+            ensure!(path.is_file(), "the history lacks {}", path.display());
+        }
+    }
+    check_histories(directory, &mut report, history_export, &interrupt)?;
     report.publish(report_file)
+}
+
+/// Where a history is exported.
+pub struct HistoryExport {
+    path: PathBuf,
+    file: OutputFile,
+}
+
+impl HistoryExport {
+    /// Fails now if `path` cannot be written.
+    pub fn create(path: PathBuf) -> Result<Self> {
+        let file = OutputFile::create(path.clone())?;
+        Ok(Self { path, file })
+    }
+
+    fn create_area_file(&self, name: &str) -> Result<OutputFile> {
+        OutputFile::create(self.path.with_extension(match self.path.extension() {
+            Some(extension) => format!("{name}.{}", extension.display()),
+            None => name.to_owned(),
+        }))
+    }
+}
+
+/// Adds the verdict on one cluster's history to `report`, or on that of each of its `areas`.
+pub fn check_histories(
+    directory: &Path,
+    report: &mut Report,
+    export: Option<HistoryExport>,
+    interrupt: &Interrupt,
+) -> Result<()> {
+    if report.areas.is_empty() {
+        let file = export.map(|it| it.file);
+        report.add_check(check_directory(directory, report, file, interrupt)?);
+        return Ok(());
+    }
+    for name in Vec::from_iter(report.areas.iter().map(|area| area.name.clone())) {
+        let file = (export.as_ref().map(|it| it.create_area_file(&name))).transpose()?;
+        let (mut check, duration) =
+            check_directory(&directory.join(&name), report, file, interrupt)?;
+        for violation in &mut check.violations {
+            violation.message = format!("area={name}: {}", violation.message);
+        }
+        report.add_check((check, duration));
+    }
+    Ok(())
 }
 
 /// Checks safety and reports how long that took. [`Report`] judges timing, so there is no
 /// deadline here.
-pub fn check_directory(
+fn check_directory(
     directory: &Path,
     report: &Report,
     export_file: Option<OutputFile>,

@@ -1,6 +1,7 @@
 //! The `vumara-harness` command: benchmarks and fault tests on real processes.
 
 mod check;
+mod deployment;
 mod load;
 mod proxy;
 mod replica;
@@ -28,11 +29,11 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Run a scenario on 7 replica processes, and check the whole history
+    /// Run a scenario on 7 replica processes per area, and check the whole history
     Run(run::RunArguments),
     /// Run this machine's part of a scenario on separate machines
     Machine(run::MachineArguments),
-    /// Run a scenario's load against a cluster that is already running, and record it
+    /// Run a scenario's load against a cluster or network that is already running, and record it
     Load(load::LoadArguments),
     /// Check a recorded history, report its waits, and optionally export it
     Check(check::CheckArguments),

@@ -4,6 +4,7 @@ use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+use vumara_layout::AreaId;
 use vumara_protocol::{DeviceRoster, REPLICA_COUNT, ReplicaId};
 
 use crate::LoadError;
@@ -45,6 +46,10 @@ pub struct Isolation {
     pub area: u32,
     /// The unreachable replicas.
     pub replicas: Vec<ReplicaId>,
+    /// The area is cut off from the rest of the network instead. Its sensors, its dispatchers and the
+    /// trains whose routes stay in it still reach it, and those trains reach no other area.
+    #[serde(default)]
+    pub keeps_local_devices: bool,
     /// From the start of the measurement.
     pub at_s: f64,
     /// Without it, until the end.
@@ -95,9 +100,11 @@ pub struct LoadConfig {
     /// The master secrets, from which every device's keys are derived.
     pub provisioning_file: PathBuf,
     /// With it, the load drives every area of this network in place of `cluster_file`, and reads each
-    /// area's master secrets from its directory. It then has no dispatchers and no partial reach.
+    /// area's master secrets from its directory. It then has no partial reach, and each area has
+    /// its own dispatchers. Sensors stick and trains fail only on routes within the first area.
     pub network_file: Option<PathBuf>,
-    /// The areas whose trains do not count in [`crate::LoadResult::unaffected_requests`].
+    /// The areas that are out of service for all devices at some time. The trains that need them do
+    /// not count in [`crate::LoadResult::unaffected_requests`].
     pub failing_areas: Vec<u32>,
     /// Determines trains, phases and dispatcher commands. Keep it when resuming on a cluster.
     pub seed: u64,
@@ -141,7 +148,7 @@ pub struct LoadConfig {
     /// its block over to the next train, which couples to it. Such a run cannot be resumed.
     pub rescue_interval_ms: Option<u64>,
     /// With it, one train per interval is stopped until its permission has shrunk: by an `Occupied`
-    /// observation ahead of it, or as often by a dispatcher of share 0. Up to 8 dispatchers take
+    /// observation ahead of it, or as often by a dispatcher (of share 0, for one cluster). Up to 8 dispatchers take
     /// turns, from index 3 and without the roster's last 3.
     pub stop_interval_ms: Option<u64>,
     /// Dispatcher 2 stops all trains in these intervals, which must ascend and not overlap.
@@ -187,6 +194,11 @@ impl LoadConfig {
             clock_uncertainty_us: 0,
             history_clock_offset_us: 0,
         }
+    }
+
+    /// Returns whether an isolation ever separates `area` and its own devices from the other areas.
+    pub(crate) fn is_cut_off(&self, area: AreaId) -> bool {
+        (self.isolations.iter()).any(|it| it.keeps_local_devices && it.area == area.0)
     }
 
     /// Checks every range, for a cluster with `roster`.
@@ -237,27 +249,12 @@ impl LoadConfig {
             let duration_s = isolation.duration_s.unwrap_or(0.0);
             check_range("isolations.duration_s", duration_s, 0.0..=MAX_TIME_S)?;
         }
-        for (field, is_set) in [
-            ("partial_reach", self.partial_reach.is_some()),
-            (
-                "dispatcher_interval_ms",
-                self.dispatcher_interval_ms.is_some(),
-            ),
-            (
-                "stuck_sensor_interval_ms",
-                self.stuck_sensor_interval_ms.is_some(),
-            ),
-            ("rescue_interval_ms", self.rescue_interval_ms.is_some()),
-            ("stop_all", !self.stop_alls.is_empty()),
-        ] {
-            if is_set && self.network_file.is_some() {
-                let (value, requirement) = ("set".to_owned(), "absent in a network".to_owned());
-                return Err(LoadError::InvalidField {
-                    field,
-                    value,
-                    requirement,
-                });
-            }
+        if self.partial_reach.is_some() && self.network_file.is_some() {
+            return Err(LoadError::InvalidField {
+                field: "partial_reach",
+                value: "set".to_owned(),
+                requirement: "absent in a network".to_owned(),
+            });
         }
         let mut earliest_s = 0.0;
         for stop in &self.stop_alls {

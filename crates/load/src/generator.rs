@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use vumara_client::{Micros, read_monotonic_us};
+use vumara_protocol::DeviceRoster;
 
 use crate::control::{Command, Response};
 use crate::member::{Assignment, Member, read_message, write_message};
-use crate::setup::{Setup, Sizing, load_clusters, raise_open_file_limit};
+use crate::setup::{Setup, Sizing, count_own_dispatchers, load_clusters, raise_open_file_limit};
 use crate::{LoadConfig, LoadError, LoadResult, Progress};
 
 /// More processes than this mean that the limit on open files is too low for the configuration.
@@ -141,7 +142,12 @@ fn compute_sizing(
     process_file_limit: Option<u64>,
 ) -> Result<Sizing, LoadError> {
     let clusters = load_clusters(config)?;
-    config.validate(&clusters[0].roster)?;
+    for cluster in &clusters {
+        config.validate(&DeviceRoster {
+            dispatcher_count: count_own_dispatchers(cluster),
+            ..cluster.roster
+        })?;
+    }
     Ok(Sizing::compute(config, &clusters, process_file_limit))
 }
 

@@ -6,6 +6,7 @@ use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use vumara_authority::{BlockId, Command, CommandRefusal, CommandReply, TrainDetails, TrainId};
 use vumara_client::Micros;
+use vumara_layout::AreaId;
 use vumara_railway::{Railway, Rescue};
 
 use crate::LoadConfig;
@@ -138,11 +139,14 @@ impl IncidentScript {
         self.iter_incidents().any(|it| it.trains.contains(&train))
     }
 
-    /// Returns the region's trains, starting at a random one.
+    /// Returns the region's trains that stay in the first area, starting at a random one. The
+    /// plan's blocks have the same identifiers there.
     fn draw_train_order(&mut self, railway: &Railway) -> impl Iterator<Item = u32> + use<> {
         let trains = railway.get_train_indexes();
         let first = self.random.random_range(trains.start..=trains.end);
-        (first..trains.end).chain(trains.start..first)
+        let plan = railway.get_plan().clone();
+        ((first..trains.end).chain(trains.start..first))
+            .filter(move |&train| plan.find_local_area(train) == Some(AreaId(0)))
     }
 
     fn add_incident(&mut self, failure: Failure, trains: [u32; 2], commands: Vec<Command>) {

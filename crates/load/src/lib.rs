@@ -12,6 +12,7 @@ mod generator;
 mod incidents;
 mod member;
 mod network;
+mod permission_monitor;
 mod reactions;
 mod result;
 mod schedule;
@@ -25,5 +26,7 @@ pub use config::{
 };
 pub use error::LoadError;
 pub use generator::{LoadGenerator, serve_stdio};
-pub use result::{CatchUp, LoadResult, Progress, ReplicaObservation, ScheduleLag, Traffic};
+pub use result::{
+    AreaResult, CatchUp, LoadResult, Progress, ReplicaObservation, ScheduleLag, Traffic,
+};
 pub use wait_log::{SLOT_US, WaitHistogram, WaitLog, WaitSlot, WaitSummary};

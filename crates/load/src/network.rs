@@ -6,7 +6,6 @@ use std::ops::Range;
 use rustc_hash::FxHashSet;
 use vumara_client::{Action, ConnectionError, ConnectionId, Endpoint, Micros, read_monotonic_us};
 use vumara_layout::AreaId;
-use vumara_protocol::ReplicaMask;
 
 use crate::config::convert_to_us;
 use crate::{Isolation, Traffic};
@@ -17,6 +16,8 @@ pub(crate) trait Application {
     fn client_mut(&mut self) -> &mut dyn Endpoint;
     fn get_area(&self, connection: ConnectionId) -> AreaId;
     fn carries_trains(&self, connection: ConnectionId) -> bool;
+    /// Returns the area with which the devices of `connection` are cut off, if any.
+    fn find_local_area(&self, connection: ConnectionId) -> Option<AreaId>;
     /// Called after each delivery, so that a wait ends before the next socket is read.
     fn process_events(&mut self);
 }
@@ -30,7 +31,7 @@ pub(crate) struct EmulatedNetwork<A> {
     /// direction by half, with one queue.
     round_trip_us: Micros,
     in_flight: VecDeque<(Micros, ConnectionId, Delivery)>,
-    isolations: Vec<(Range<Micros>, AreaId, ReplicaMask)>,
+    isolations: Vec<(Range<Micros>, Isolation)>,
     /// Connections that have lost bytes. They stay silent, like TCP in a long backoff.
     silenced: FxHashSet<ConnectionId>,
     pub(crate) dropped_byte_count: u64,
@@ -56,13 +57,19 @@ impl<A: Application> EmulatedNetwork<A> {
             let until_us = (isolation.duration_s).map_or(Micros::MAX, |duration_s| {
                 from_us + convert_to_us(duration_s)
             });
-            (
-                from_us..until_us,
-                AreaId(isolation.area),
-                isolation.replicas.iter().copied().collect(),
-            )
+            (from_us..until_us, isolation.clone())
         };
         self.isolations = isolations.iter().map(convert).collect();
+    }
+
+    fn is_separated(&self, isolation: &Isolation, connection: ConnectionId) -> bool {
+        let area = AreaId(isolation.area);
+        let is_local = isolation.keeps_local_devices
+            && self.application.find_local_area(connection) == Some(area);
+        match self.application.get_area(connection) == area {
+            true => !is_local && isolation.replicas.contains(&connection.replica),
+            false => is_local,
+        }
     }
 
     /// Returns whether the traffic of `connection` is lost now, and if so silences it for good.
@@ -72,11 +79,9 @@ impl<A: Application> EmulatedNetwork<A> {
             return false;
         }
         let now = read_monotonic_us();
-        if (self.isolations.iter()).any(|(interval, area, replicas)| {
-            interval.contains(&now)
-                && replicas.contains(connection.replica)
-                && *area == self.application.get_area(connection)
-        }) {
+        if (self.isolations.iter())
+            .any(|(interval, it)| interval.contains(&now) && self.is_separated(it, connection))
+        {
             self.silenced.insert(connection);
         }
         self.silenced.contains(&connection)

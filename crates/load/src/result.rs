@@ -139,6 +139,20 @@ impl Traffic {
     }
 }
 
+/// One area of a network.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AreaResult {
+    /// Also the name of its history's subdirectory.
+    pub name: String,
+    /// It is one of [`crate::LoadConfig::failing_areas`].
+    pub is_failing: bool,
+    /// Its sensors' reports, and the requests whose path names it, until its own answer. If it is
+    /// ever cut off, only its own trains count.
+    pub waits: WaitLog,
+    /// The total length of its blocks that trains entered during the measurement.
+    pub distance_m: u64,
+}
+
 /// The outcome of a run. Waits cover the inputs that were scheduled during the measurement.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -149,8 +163,10 @@ pub struct LoadResult {
     pub end_us: Micros,
     /// The trains' requests.
     pub requests: WaitLog,
-    /// Those of them in a network whose path names no failing area.
+    /// Those of them in a network whose path is in one area, which stays available to the train.
     pub unaffected_requests: WaitLog,
+    /// Those whose path is in several areas, which all stay available to the train.
+    pub unaffected_border_requests: WaitLog,
     /// The sensors' reports.
     pub reports: WaitLog,
     /// Those of them that state a change.
@@ -159,6 +175,8 @@ pub struct LoadResult {
     pub commands: WaitLog,
     /// The handovers that ended with a permission, or never.
     pub handovers: WaitLog,
+    /// Those of them for which a waiting train had to get track beyond a border.
+    pub border_handovers: WaitLog,
     /// The handovers that ended at another obstacle, with their waits until then.
     pub interrupted_handovers: WaitLog,
     /// The stops of single trains.
@@ -177,6 +195,10 @@ pub struct LoadResult {
     pub rescued_train_count: u64,
     /// The physical railway at the end. Its distance and junction count cover the measurement.
     pub railway: Statistics,
+    /// Empty for one cluster.
+    pub areas: Vec<AreaResult>,
+    /// The permissions of a network's trains that were compared with their certified replies.
+    pub checked_permission_count: u64,
     /// The 7 replicas of each area in turn.
     pub replicas: Vec<ReplicaObservation>,
     /// The generator's own delay.
@@ -189,7 +211,8 @@ pub struct LoadResult {
     pub dropped_byte_count: u64,
     /// The history streams that were written.
     pub history_files: Vec<PathBuf>,
-    /// Certified answers to the dispatcher that contradict its earlier ones.
+    /// Certified answers to a dispatcher that contradict its earlier ones, and permissions that no
+    /// certified reply justifies.
     pub violations: Vec<String>,
 }
 
@@ -202,9 +225,11 @@ impl LoadResult {
     }
 
     /// Returns all wait logs.
-    pub fn get_logs_mut(&mut self) -> [&mut WaitLog; 9] {
+    pub fn get_logs_mut(&mut self) -> impl Iterator<Item = &mut WaitLog> {
         [
             &mut self.unaffected_requests,
+            &mut self.unaffected_border_requests,
+            &mut self.border_handovers,
             &mut self.requests,
             &mut self.reports,
             &mut self.changed_reports,
@@ -214,15 +239,24 @@ impl LoadResult {
             &mut self.stops,
             &mut self.stop_all,
         ]
+        .into_iter()
+        .chain(self.areas.iter_mut().map(|area| &mut area.waits))
     }
 
     /// Adds the result of another part of the railway, measured on the same clock.
     pub fn merge(&mut self, mut other: Self) {
         self.start_us = self.start_us.max(other.start_us);
         self.end_us = self.end_us.max(other.end_us);
-        for (total, part) in self.get_logs_mut().into_iter().zip(other.get_logs_mut()) {
+        for (total, part) in self.get_logs_mut().zip(other.get_logs_mut()) {
             total.merge(part);
         }
+        for (total, part) in self.areas.iter_mut().zip(&other.areas) {
+            total.distance_m += part.distance_m;
+        }
+        if self.areas.is_empty() {
+            self.areas = other.areas;
+        }
+        self.checked_permission_count += other.checked_permission_count;
         self.repeated_request_count += other.repeated_request_count;
         self.repeated_report_count += other.repeated_report_count;
         self.extended_count += other.extended_count;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 use vumara_config::{ClusterConfig, NetworkConfig, ProvisioningKeys};
-use vumara_layout::{AreaId, MergedLayout, Network};
+use vumara_layout::{AreaId, BlockId, MergedLayout, Network, NetworkBlock};
 use vumara_protocol::{DeviceId, DeviceKeys, REPLICA_COUNT};
 use vumara_railway::{Plan, Region};
 
@@ -25,7 +25,7 @@ const TARGET_UTILIZATION: f64 = 0.45;
 /// Open files besides sockets: per process, and per thread.
 const RESERVED_FILE_COUNT: u64 = 64;
 const THREAD_FILE_COUNT: u64 = 4;
-/// The most connection sets of one thread's dispatchers.
+/// The most connection sets of one thread's dispatchers in one area.
 const DISPATCHER_SET_COUNT: u64 = 3;
 
 /// The resources of one share of the load.
@@ -107,11 +107,15 @@ pub(crate) fn load_clusters(config: &LoadConfig) -> Result<Vec<ClusterConfig>, L
     Ok(clusters.iter().map(|it| it.initial().clone()).collect())
 }
 
+/// Returns the number of dispatchers before the guests.
+pub(crate) fn count_own_dispatchers(cluster: &ClusterConfig) -> u32 {
+    (cluster.guest_dispatchers.first()).map_or(cluster.roster.dispatcher_count, |guest| guest.0)
+}
+
 /// What the threads share if the load drives a network.
 pub(crate) struct NetworkSetup {
     pub(crate) network: Network,
     pub(crate) merged: MergedLayout,
-    pub(crate) failing_areas: Vec<AreaId>,
 }
 
 /// What the threads of one process share.
@@ -126,6 +130,8 @@ pub(crate) struct Setup {
     pub(crate) send_interval_us: u64,
     /// Over all shares.
     pub(crate) region_count: usize,
+    /// By area: the regions among which its dispatchers are spread.
+    pub(crate) dispatching_regions: Vec<Vec<usize>>,
 }
 
 /// One thread's region, and its index among the regions of all shares.
@@ -135,6 +141,20 @@ impl Setup {
     pub(crate) fn derive_train_keys(&self, area: AreaId, train_index: u32) -> DeviceKeys {
         let device = DeviceId(self.clusters[area.index()].roster.sensor_count + train_index);
         self.keys[area.index()].derive_keys(device, 0)
+    }
+
+    /// Returns the area of `train`, if an isolation cuts that off together with the train.
+    pub(crate) fn find_cut_off_area(&self, train: u32) -> Option<AreaId> {
+        self.network.as_ref()?;
+        (self.plan.find_local_area(train)).filter(|&area| self.config.is_cut_off(area))
+    }
+
+    /// Converts a block of the plan's layout.
+    pub(crate) fn locate_block(&self, block: BlockId) -> NetworkBlock {
+        let area = AreaId(0);
+        (self.network.as_ref()).map_or(NetworkBlock { area, block }, |it| {
+            it.merged.to_network_block(block)
+        })
     }
 
     /// Loads the files, and returns the regions of the process at `process_index`.
@@ -160,7 +180,6 @@ impl Setup {
             network = Some(Arc::new(NetworkSetup {
                 merged: layouts.merge(&files.load_crossing_routes()?)?,
                 network: layouts,
-                failing_areas: config.failing_areas.iter().copied().map(AreaId).collect(),
             }));
         }
         let keys = (key_files.iter().zip(&clusters))
@@ -174,6 +193,17 @@ impl Setup {
         // Consecutive regions form a share, so shares do not depend on their thread counts.
         let regions = plan.split_regions(config.share.count * sizing.thread_count);
         let region_count = regions.len();
+        let mut dispatching_regions = vec![Vec::new(); clusters.len()];
+        if network.is_some() {
+            for (index, region) in regions.iter().enumerate() {
+                for area in plan.list_areas(region.trains.clone()) {
+                    dispatching_regions[area.index()].push(index);
+                }
+            }
+        } else {
+            // The other shares then have no command, so each share's history can be checked alone.
+            dispatching_regions[0].extend(0..sizing.thread_count);
+        }
         let regions: Vec<_> = (regions.into_iter().enumerate())
             .skip(config.share.index * sizing.thread_count)
             .take(sizing.thread_count)
@@ -187,7 +217,8 @@ impl Setup {
                 region.blocks.len() as u32,
                 clusters.len(),
             );
-            (set_count + DISPATCHER_SET_COUNT) * REPLICA_COUNT as u64 + THREAD_FILE_COUNT
+            (set_count + DISPATCHER_SET_COUNT * clusters.len() as u64) * REPLICA_COUNT as u64
+                + THREAD_FILE_COUNT
         };
         let socket_count = regions.iter().map(count_sockets).sum::<u64>() + RESERVED_FILE_COUNT;
         let open_file_limit = raise_open_file_limit()?;
@@ -207,6 +238,7 @@ impl Setup {
                 plan,
                 send_interval_us,
                 region_count,
+                dispatching_regions,
             },
             regions,
         ))

@@ -68,6 +68,13 @@ impl PendingWaits {
         let index = ticket.0.checked_sub(self.settled_ticket.0 + 1)?;
         self.scheduled_us.get(index as usize).copied()
     }
+
+    /// Returns the scheduled times up to and including that of `ticket`.
+    #[inline]
+    pub(crate) fn get_scheduled_times(&self, ticket: Ticket) -> &[Micros] {
+        let count = ticket.0.saturating_sub(self.settled_ticket.0) as usize;
+        &self.scheduled_us[..count.min(self.scheduled_us.len())]
+    }
 }
 
 pub(crate) struct WaitRecorder {

@@ -140,6 +140,7 @@ fn emulated_network_delays_and_isolates_devices() {
         replicas: list_replicas(3),
     });
     config.isolations = vec![Isolation {
+        keeps_local_devices: false,
         area: 0,
         replicas: list_replicas(5),
         at_s: 0.5,

@@ -23,11 +23,13 @@ pub(crate) struct Occupancy {
     /// The trains whose rear has left a block.
     pub releasing_trains: Vec<u32>,
     pub collision_count: u64,
+    /// By area: the total length of the blocks that trains have entered.
+    pub area_distances_m: Vec<u64>,
 }
 
 impl Occupancy {
     /// Covers `blocks`, which are in ascending order.
-    pub fn new(blocks: &[BlockId]) -> Self {
+    pub fn new(blocks: &[BlockId], area_count: usize) -> Self {
         let first_block_index = blocks.first().map_or(0, |block| block.index());
         let end_index = blocks.last().map_or(0, |block| block.index() + 1);
         Self {
@@ -36,6 +38,7 @@ impl Occupancy {
             sensor_changes: Vec::new(),
             releasing_trains: Vec::new(),
             collision_count: 0,
+            area_distances_m: vec![0; area_count],
         }
     }
 

@@ -1,18 +1,20 @@
 //! The assignment of trains to routes and to initial positions.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
-use vumara_layout::{BlockId, Layout, MergedLayout, Route};
+use vumara_layout::{AreaId, BlockId, Layout, MergedLayout, Route};
 
 use crate::RailwayError;
 use crate::long_distance::join_routes;
 use crate::route::{Circuit, compute_min_berth_length_m, group_circuits, list_passages};
 use crate::route_search::search_routes;
 
-/// Below this density, routes are left empty, so that trains still meet each other.
+/// Below this density, the last routes are left empty, so that trains still meet each other. In a
+/// network none are, since that would empty whole areas.
 const MAX_BERTHS_PER_TRAIN: u64 = 14;
 const UNCONGESTED_BERTHS_PER_TRAIN: u32 = 3;
 /// Every so many trains, one starts directly behind the next, so that handovers begin at once.
@@ -46,6 +48,8 @@ pub(crate) struct Group {
 /// Routes and trains for a layout. Equal arguments give equal plans in every process.
 pub struct Plan {
     layout: Arc<Layout>,
+    /// Every route is in the areas below it.
+    pub(crate) area_count: usize,
     pub(crate) circuits: Vec<Circuit>,
     pub(crate) groups: Vec<Group>,
     pub(crate) trains: Vec<TrainSpecification>,
@@ -125,12 +129,8 @@ impl Plan {
     ) -> Result<Self, RailwayError> {
         let (layout, get_area) = (merged.layout(), |block| merged.to_network_block(block).area);
         let mut circuits = build_circuits(layout, &join_routes(layout, get_area))?;
-        for Circuit { steps, .. } in &mut circuits {
-            let mut previous_area = steps.last().map(|step| get_area(step.block));
-            for step in steps {
-                let area = get_area(step.block);
-                step.follows_border = previous_area.replace(area) != Some(area);
-            }
+        for step in circuits.iter_mut().flat_map(|it| &mut it.steps) {
+            step.area = get_area(step.block);
         }
         Self::from_circuits(layout.clone(), circuits, train_count, seed)
     }
@@ -151,11 +151,18 @@ impl Plan {
         if layout.routes().is_empty() {
             discard_unneeded_shuttles(&mut circuits, train_count);
         }
-        let used_capacity =
-            u64::from(sum_capacities(&circuits)).min(u64::from(train_count) * MAX_BERTHS_PER_TRAIN);
-        let groups = group_circuits(circuits, layout.block_count());
+        let steps = circuits.iter().flat_map(|it| &it.steps);
+        let area_count = steps.map(|it| it.area.index() + 1).max().unwrap_or(1);
+        let mut used_capacity = u64::from(sum_capacities(&circuits));
+        if area_count == 1 {
+            used_capacity = used_capacity.min(u64::from(train_count) * MAX_BERTHS_PER_TRAIN);
+        }
+        let mut groups = group_circuits(circuits, layout.block_count());
+        // A region of consecutive groups then needs few areas.
+        groups.sort_by_key(|group| group[0].steps[0].area);
         let mut plan = Self {
             layout,
+            area_count,
             circuits: Vec::new(),
             groups: Vec::new(),
             trains: Vec::new(),
@@ -212,6 +219,20 @@ impl Plan {
     /// The layout on which the trains run.
     pub fn layout(&self) -> &Arc<Layout> {
         &self.layout
+    }
+
+    /// Returns the area that the route of `train` never leaves, if there is one.
+    pub fn find_local_area(&self, train: u32) -> Option<AreaId> {
+        self.circuits[self.trains[train as usize].circuit_index as usize].find_local_area()
+    }
+
+    /// Lists the areas on the routes of `trains`.
+    pub fn list_areas(&self, trains: Range<u32>) -> BTreeSet<AreaId> {
+        let trains = &self.trains[trains.start as usize..trains.end as usize];
+        (trains.chunk_by(|first, second| first.circuit_index == second.circuit_index))
+            .flat_map(|run| &self.circuits[run[0].circuit_index as usize].steps)
+            .map(|step| step.area)
+            .collect()
     }
 
     /// The number of trains in all regions.

@@ -1,6 +1,6 @@
 //! A cyclic route, annotated with the blocks in which trains wait, stop and reverse.
 
-use vumara_layout::{BlockId, Layout, SegmentId};
+use vumara_layout::{AreaId, BlockId, Layout, SegmentId};
 
 /// The most segments in one request.
 pub(crate) const MAX_PATH_LENGTH: u64 = 64;
@@ -19,8 +19,8 @@ pub(crate) struct Step {
     pub is_stop: bool,
     /// The next step is this segment's reverse.
     pub reverses: bool,
-    /// The previous step is in another area.
-    pub follows_border: bool,
+    /// Area 0 outside a network.
+    pub area: AreaId,
 }
 
 pub(crate) struct Circuit {
@@ -74,7 +74,7 @@ impl Circuit {
                 is_berth,
                 is_stop: reverses || is_berth && layout.is_platform(block),
                 reverses,
-                follows_border: false,
+                area: AreaId(0),
             }
         };
         let mut steps: Vec<Step> = pair_with_next(segments).map(annotate).collect();
@@ -152,6 +152,12 @@ impl Circuit {
     /// One position per berth. At a reversal it is the departing step.
     pub fn list_berths(&self) -> impl Iterator<Item = u64> {
         self.list_positions(|step| step.is_berth && !step.reverses)
+    }
+
+    /// Returns the only area of the route, unless it crosses a border.
+    pub fn find_local_area(&self) -> Option<AreaId> {
+        let area = self.steps[0].area;
+        self.steps.iter().all(|it| it.area == area).then_some(area)
     }
 
     /// One berth stays free, so that some train can always move.

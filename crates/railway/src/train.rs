@@ -227,9 +227,10 @@ impl Train {
             let step = circuit.get_step(self.head_position);
             self.head_remaining_m += f64::from(step.length_m);
             self.entered_block_count += 1;
-            self.border_crossing_count += u64::from(step.follows_border);
-            self.junction_entry_count +=
-                u64::from(!step.is_berth && circuit.get_step(self.head_position - 1).is_berth);
+            let previous = circuit.get_step(self.head_position - 1);
+            self.border_crossing_count += u64::from(step.area != previous.area);
+            self.junction_entry_count += u64::from(!step.is_berth && previous.is_berth);
+            occupancy.area_distances_m[step.area.index()] += u64::from(step.length_m);
             let sighted_train = self.sighted_train.map(|(train, _)| train);
             self.has_handover |= occupancy.enter_block(step.block, self.index, sighted_train);
         }

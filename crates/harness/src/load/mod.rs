@@ -10,12 +10,14 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use vumara_config::{ClusterConfig, ClusterDirectory};
+use vumara_config::ClusterConfig;
 use vumara_history::Header;
 use vumara_launcher::{Interrupt, supervise_command};
 use vumara_layout::Layout;
 use vumara_load::{Isolation, LoadConfig, LoadGenerator, PartialReach};
 
+use crate::deployment::Deployment;
+use crate::report::outage::ScheduleClock;
 use crate::scenario::{Occurrence, Scenario};
 
 pub use share::{ShareResult, merge_shares, read_share};
@@ -23,24 +25,32 @@ pub use standalone::{LoadArguments, run_load};
 
 pub fn build_load_config(
     scenario: &Scenario,
-    directory: &ClusterDirectory,
-    occurrences: &[Occurrence],
+    deployment: &Deployment,
     history_directory: &Path,
 ) -> LoadConfig {
-    let connections = &scenario.connections;
-    let isolations = occurrences
-        .iter()
-        .filter(|occurrence| scenario.faults[occurrence.fault_index].isolate_devices)
+    let (connections, directory) = (&scenario.connections, &deployment.areas[0].directory);
+    let get_fault = |occurrence: &Occurrence| &scenario.faults[occurrence.fault_index];
+    let isolations = (deployment.areas.iter())
+        .flat_map(|area| area.expand_faults(scenario))
+        .filter(|occurrence| get_fault(occurrence).isolate_devices)
         .map(|occurrence| Isolation {
-            area: scenario.faults[occurrence.fault_index].area,
+            area: get_fault(&occurrence).area,
             replicas: occurrence.replicas.iter().collect(),
+            keeps_local_devices: get_fault(&occurrence).keep_local_devices,
             at_s: occurrence.start_s,
             duration_s: occurrence
                 .end_s
                 .filter(|&end_s| end_s <= scenario.duration_s)
                 .map(|end_s| end_s - occurrence.start_s),
         });
+    let failing_areas = deployment.areas.iter().filter(|area| {
+        let mut occurrences = area.expand_faults(scenario);
+        occurrences.retain(|occurrence| !get_fault(occurrence).keep_local_devices);
+        !(area.find_outages(scenario, &occurrences, &ScheduleClock::new(0))).is_empty()
+    });
     LoadConfig {
+        network_file: (deployment.is_network()).then(|| deployment.directory.clone()),
+        failing_areas: failing_areas.map(|area| area.index).collect(),
         seed: scenario.seed,
         train_count: Some(scenario.railway.train_count),
         motion_speedup: scenario.railway.motion_speedup,
@@ -92,6 +102,20 @@ pub fn build_header(
             .collect(),
         ..Header::new(cluster, layout)
     }
+}
+
+/// Starts the history of each area in `history_directory`.
+pub fn save_headers(
+    scenario: &Scenario,
+    deployment: &Deployment,
+    history_directory: &Path,
+    starts_at_genesis: bool,
+) -> Result<()> {
+    deployment.areas.iter().try_for_each(|area| {
+        let layout = area.config.load_layout()?;
+        let header = build_header(scenario, &area.config, layout, starts_at_genesis);
+        Ok(header.save(&area.get_history_directory(history_directory))?)
+    })
 }
 
 /// Starts the generator in as many child processes as the limit on open files requires.

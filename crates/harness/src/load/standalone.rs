@@ -8,19 +8,20 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use vumara_client::read_monotonic_us;
-use vumara_config::{ClusterConfig, ClusterDirectory, FormatVersion};
+use vumara_config::FormatVersion;
 use vumara_launcher::Interrupt;
 use vumara_load::{LoadResult, Share, WaitLog, convert_to_us};
 
-use super::{ShareResult, build_header, build_load_config, spawn_generator, wait_until_ready};
+use super::{ShareResult, build_load_config, save_headers, spawn_generator, wait_until_ready};
+use crate::deployment::Deployment;
 use crate::report::Report;
-use crate::scenario::{Scenario, expand_faults};
+use crate::scenario::Scenario;
 
 #[derive(clap::Args)]
 pub struct LoadArguments {
     /// The scenario. Of its faults, only the isolation of devices is applied
     scenario: PathBuf,
-    /// The directory that `vumara init` created, with cluster.toml, the layout and provisioning.key
+    /// The directory that `vumara init` created, with each area's cluster.toml, layout and provisioning.key
     #[arg(long, value_name = "DIRECTORY")]
     cluster: PathBuf,
     /// Record here. Collect the files of all shares in one directory, and run `check` on it
@@ -49,17 +50,15 @@ pub struct LoadArguments {
 }
 
 pub fn run_load(arguments: LoadArguments) -> Result<ExitCode> {
-    let scenario = Scenario::load_for_cluster(&arguments.scenario)?;
+    let scenario = Scenario::load(&arguments.scenario)?;
     let interrupt = Interrupt::install()?;
-    let directory = ClusterDirectory(arguments.cluster);
-    let cluster = ClusterConfig::load(&directory.get_cluster_file())?;
+    let deployment = Deployment::open(&arguments.cluster, &scenario)?;
     let history_directory = &arguments.history_directory;
     let share = Share {
         index: arguments.share_index,
         count: arguments.share_count,
     };
-    let occurrences = expand_faults(&scenario, &cluster.replicas);
-    let mut config = build_load_config(&scenario, &directory, &occurrences, history_directory);
+    let mut config = build_load_config(&scenario, &deployment, history_directory);
     config.share = share;
     // Machines share no monotonic clock, so the history is recorded in Unix time.
     let offset_us =
@@ -68,17 +67,11 @@ pub fn run_load(arguments: LoadArguments) -> Result<ExitCode> {
     if share.count > 1 {
         config.clock_uncertainty_us = u64::from(arguments.clock_uncertainty_ms) * 1_000;
     }
-    config.validate(&cluster.roster)?;
+    config.validate(&deployment.areas[0].config.roster)?;
     fs::create_dir_all(history_directory)
         .with_context(|| format!("cannot create {}", history_directory.display()))?;
     if share.index == 0 {
-        build_header(
-            &scenario,
-            &cluster,
-            cluster.load_layout()?,
-            !arguments.resume,
-        )
-        .save(history_directory)?;
+        save_headers(&scenario, &deployment, history_directory, !arguments.resume)?;
     }
 
     let mut generator = spawn_generator(config)?;

@@ -9,7 +9,7 @@ use vumara_config::ClusterConfig;
 use vumara_server::ReplicaConfig;
 
 use super::{FaultyReplica, ReplicaPlan};
-use crate::scenario::{FaultKind, Scenario, expand_faults};
+use crate::scenario::{FaultKind, Scenario, expand_area_faults};
 
 const SCHEDULE_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -20,6 +20,9 @@ pub struct StandaloneArguments {
     /// The replica.toml that `vumara init` wrote
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// The index of the replica's area in the scenario
+    #[arg(long, default_value_t = 0, value_name = "INDEX")]
+    area: u32,
     /// The replica.toml of a colluding replica, whose keys this one may use
     #[arg(long, value_name = "FILE")]
     colluder_config: Vec<PathBuf>,
@@ -27,10 +30,10 @@ pub struct StandaloneArguments {
 
 pub fn run_standalone(arguments: StandaloneArguments) -> Result<()> {
     let start = Instant::now();
-    let scenario = Scenario::load_for_cluster(&arguments.scenario)?;
+    let scenario = Scenario::load(&arguments.scenario)?;
     let config = ReplicaConfig::load(&arguments.config)?.resolve_paths(&arguments.config);
     let cluster = ClusterConfig::load_installed(&config.cluster_file)?;
-    let mut occurrences = expand_faults(&scenario, &cluster.replicas);
+    let mut occurrences = expand_area_faults(&scenario, arguments.area, &cluster.replicas);
     let replica_index = config.replica_index;
     let plan = ReplicaPlan::new(
         &scenario,

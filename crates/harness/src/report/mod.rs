@@ -40,14 +40,19 @@ pub struct Report {
     pub valid: bool,
     pub violations: Vec<String>,
     pub requests: RequestReport,
-    /// In a network: the requests whose path names no area that has an outage. None is excluded.
+    /// In a network: the requests whose path is in one area, which the train can always use. None
+    /// is excluded.
     pub unaffected_requests: WaitReport,
+    /// The same for paths in several areas.
+    pub unaffected_border_requests: WaitReport,
     pub reports: SensorReport,
     pub changed_reports: WaitReport,
     pub handovers: HandoverReport,
+    pub border_handovers: WaitReport,
     pub stops: WaitReport,
     pub stop_all: WaitReport,
     pub railway: RailwayReport,
+    pub areas: Vec<AreaReport>,
     pub recovery_ms: Option<f64>,
     pub replicas: Vec<ReplicaReport>,
     pub faults: Vec<FaultReport>,
@@ -115,6 +120,17 @@ pub struct RailwayReport {
     pub handover_share: f64,
     pub passed_sensor_count: u64,
     pub rescued_train_count: u64,
+    pub checked_permission_count: u64,
+}
+
+/// One area of a network. No wait is excluded.
+#[derive(Serialize)]
+pub struct AreaReport {
+    pub name: String,
+    pub is_failing: bool,
+    #[serde(flatten)]
+    pub waits: WaitSummary,
+    pub distance_m: u64,
 }
 
 #[derive(Serialize)]
@@ -193,6 +209,8 @@ pub struct TimelineEntry {
     pub handovers: WaitSummary,
     pub stops: WaitSummary,
     pub stop_all: WaitSummary,
+    /// By area of a network: the longest wait.
+    pub area_max_ms: Vec<f64>,
     /// The inputs that had an answer of their own by the start of this second, since start-up.
     pub certified_count: u64,
     pub replicas: Vec<ReplicaSample>,
@@ -236,21 +254,30 @@ impl Report {
                 repeated: load.repeated_request_count,
             },
             unaffected_requests: summarize_waits(&load.unaffected_requests, &[]),
+            unaffected_border_requests: summarize_waits(&load.unaffected_border_requests, &[]),
             reports: SensorReport {
                 inputs: summarize_waits(&load.reports, outages),
                 repeated: load.repeated_report_count,
             },
             changed_reports: summarize_waits(&load.changed_reports, outages),
             handovers: summarize_handovers(load, outages),
+            border_handovers: summarize_waits(&load.border_handovers, outages),
             stops: summarize_waits(&load.stops, outages),
             stop_all: summarize_waits(&load.stop_all, outages),
             railway: RailwayReport {
                 statistics: railway,
                 passed_sensor_count: load.passed_sensor_count,
                 rescued_train_count: load.rescued_train_count,
+                checked_permission_count: load.checked_permission_count,
                 handover_share: railway.handover_train_count as f64
                     / railway.train_count.max(1) as f64,
             },
+            areas: Vec::from_iter(load.areas.iter().map(|area| AreaReport {
+                name: area.name.clone(),
+                is_failing: area.is_failing,
+                waits: area.waits.summarize(|_, _| true),
+                distance_m: area.distance_m,
+            })),
             recovery_ms: recoveries
                 .iter()
                 .filter_map(|recovery| recovery.duration_us)
@@ -331,14 +358,18 @@ impl Report {
     }
 
     fn compute_max_wait_ms(&self) -> f64 {
+        let working_areas = self.areas.iter().filter(|area| !area.is_failing);
         [
             &self.requests.inputs,
             &self.unaffected_requests,
+            &self.unaffected_border_requests,
             &self.reports.inputs,
             &self.commands,
         ]
-        .iter()
-        .fold(0.0, |max_ms, class| class.waits.max_ms.max(max_ms))
+        .map(|class| class.waits.max_ms)
+        .into_iter()
+        .chain(working_areas.map(|area| area.waits.max_ms))
+        .fold(0.0, f64::max)
     }
 
     pub fn invalidate(&mut self, reason: String) {
@@ -437,6 +468,9 @@ fn build_timeline(load: &LoadResult) -> Vec<TimelineEntry> {
             reports: load.reports.summarize_range(start_us.clone()),
             handovers: load.handovers.summarize_range(start_us.clone()),
             stops: load.stops.summarize_range(start_us.clone()),
+            area_max_ms: (load.areas.iter())
+                .map(|area| area.waits.summarize_range(start_us.clone()).max_ms)
+                .collect(),
             stop_all: load.stop_all.summarize_range(start_us),
             certified_count: 0,
             replicas: Vec::new(),

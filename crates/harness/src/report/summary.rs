@@ -21,9 +21,11 @@ pub(super) fn print_summary(report: &Report) -> io::Result<()> {
     for (name, inputs) in [
         ("requests", &report.requests.inputs),
         ("unaffected", &report.unaffected_requests),
+        ("- border", &report.unaffected_border_requests),
         ("reports", &report.reports.inputs),
         ("commands", &report.commands),
         ("handovers", &report.handovers.events),
+        ("- border", &report.border_handovers),
         ("stops", &report.stops),
         ("stop-all", &report.stop_all),
     ] {
@@ -41,6 +43,7 @@ pub(super) fn print_summary(report: &Report) -> io::Result<()> {
             )?;
         }
     }
+    print_areas(report, output)?;
     print_replicas(report, output)?;
     writeln!(output)?;
     let railway = &report.railway.statistics;
@@ -53,11 +56,11 @@ pub(super) fn print_summary(report: &Report) -> io::Result<()> {
         railway.deadlocked_train_count,
         100.0 * report.railway.handover_share
     )?;
-    if report.unaffected_requests.waits.offered + railway.border_crossing_count > 0 {
+    if !report.areas.is_empty() {
         writeln!(
             output,
-            "borders: {} crossings",
-            railway.border_crossing_count
+            "borders: {} crossings; {} permissions compared with the replies",
+            railway.border_crossing_count, report.railway.checked_permission_count
         )?;
     }
     for fault in &report.faults {
@@ -114,6 +117,27 @@ pub(super) fn print_summary(report: &Report) -> io::Result<()> {
         (false, _) => "FAILED",
     };
     writeln!(output, "result: {verdict}")
+}
+
+fn print_areas(report: &Report, output: &mut impl Write) -> io::Result<()> {
+    if !report.areas.is_empty() {
+        writeln!(
+            output,
+            "\narea         offered    p50 ms    max ms        km"
+        )?;
+    }
+    report.areas.iter().try_for_each(|area| {
+        writeln!(
+            output,
+            "{:<10} {:>9} {:>9.2} {:>9.2} {:>9}{}",
+            area.name,
+            area.waits.offered,
+            area.waits.p50_ms,
+            area.waits.max_ms,
+            area.distance_m / 1000,
+            if area.is_failing { " (outage)" } else { "" }
+        )
+    })
 }
 
 fn print_replicas(report: &Report, output: &mut impl Write) -> io::Result<()> {

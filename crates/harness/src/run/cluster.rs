@@ -5,12 +5,11 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use vumara_adversary::FaultSwitch;
 use vumara_client::read_monotonic_us;
 use vumara_config::{ClusterConfig, ClusterDirectory, ProvisioningKeys};
 use vumara_launcher::PortReservations;
-use vumara_layout::Assignment;
 use vumara_protocol::{ReplicaId, ReplicaMask};
 use vumara_server::{InitOptions, ReplicaConfig, initialize_cluster, initialize_network};
 
@@ -22,13 +21,13 @@ use crate::proxy::{LinkSet, Proxy};
 use crate::replica::ReplicaPlan;
 use crate::report::outage::{Outage, ScheduleClock, find_outages};
 use crate::scenario::{
-    Behaviour, FaultKind, Occurrence, Scenario, expand_faults, find_affected_replicas,
+    Behaviour, FaultKind, Occurrence, Scenario, expand_area_faults, find_affected_replicas,
 };
 
 /// Enough for the operators and for every dispatcher of the load generator.
 const DISPATCHER_COUNT: u32 = 14;
-/// Where a run creates a network, within its work directory.
-pub const NETWORK_DIRECTORY: &str = "network";
+/// Where a run creates its cluster or network, within its work directory.
+pub const DEPLOYMENT_DIRECTORY: &str = "cluster";
 
 /// A start of a replica's process during the measurement.
 #[derive(Clone, Copy, Debug)]
@@ -65,7 +64,7 @@ pub struct TestCluster {
 impl TestCluster {
     /// Writes the files of each area's cluster below `work_directory`. It starts no process.
     pub fn create_areas(scenario: &Scenario, work_directory: &Path) -> Result<Vec<Self>> {
-        let (layout, mut reservations) = (scenario.build_layout()?, Vec::new());
+        let mut reservations = Vec::new();
         let mut create_options = |layout| {
             let mut ports = PortReservations::default();
             let addresses = ports.reserve_replica_addresses()?;
@@ -78,18 +77,19 @@ impl TestCluster {
             })
         };
         if !scenario.is_network() {
-            let directory = ClusterDirectory(work_directory.join("cluster"));
+            let directory = ClusterDirectory(work_directory.join(DEPLOYMENT_DIRECTORY));
+            let layout = scenario.build_layout()?;
             let config = initialize_cluster(&directory.0, &create_options(Arc::new(layout))?)?;
             let ports = reservations.remove(0);
             return Ok(vec![Self {
                 ports,
-                ..Self::open(scenario, directory, config)
+                ..Self::open_area(scenario, 0, directory, config)
             }]);
         }
-        let weights = vec![1; scenario.railway.area_count as usize];
-        let partition =
-            layout.partition(&Assignment::from_weights(&layout, &weights).context("railway")?)?;
-        let path = work_directory.join(NETWORK_DIRECTORY);
+        let (path, partition) = (
+            work_directory.join(DEPLOYMENT_DIRECTORY),
+            scenario.build_partition()?,
+        );
         let network = initialize_network(&path, &partition, |_, layout| create_options(layout))?;
         let areas =
             (network.list_directories().into_iter().zip(network.clusters)).zip(reservations);
@@ -103,18 +103,13 @@ impl TestCluster {
     }
 
     /// Uses the existing files in `directory`. It starts no process.
-    pub fn open(scenario: &Scenario, directory: ClusterDirectory, config: ClusterConfig) -> Self {
-        Self::open_area(scenario, 0, directory, config)
-    }
-
-    fn open_area(
+    pub fn open_area(
         scenario: &Scenario,
         area: u32,
         directory: ClusterDirectory,
         config: ClusterConfig,
     ) -> Self {
-        let mut occurrences = expand_faults(scenario, &config.replicas);
-        occurrences.retain(|occurrence| scenario.faults[occurrence.fault_index].area == area);
+        let occurrences = expand_area_faults(scenario, area, &config.replicas);
         Self {
             area,
             work_directory: directory.0.with_file_name(""),

@@ -20,18 +20,18 @@ mod work_directory;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use vumara_config::FormatVersion;
 use vumara_launcher::Interrupt;
-use vumara_load::{LoadConfig, Share};
+use vumara_load::Share;
 
-use crate::check::check_directory;
-use crate::load::{ShareResult, build_header, build_load_config, spawn_generator};
-use crate::report::outage::ScheduleClock;
+use crate::check::{HistoryExport, check_histories};
+use crate::deployment::Deployment;
+use crate::load::{ShareResult, build_load_config, save_headers, spawn_generator};
 use crate::report::{OutputFile, Report};
 use crate::scenario::Scenario;
 use area::AreaRun;
-use cluster::{Binaries, NETWORK_DIRECTORY, TestCluster};
+use cluster::{Binaries, DEPLOYMENT_DIRECTORY, TestCluster};
 use cores::CoreAssignment;
 use measurement::Measurement;
 use work_directory::create_work_directory;
@@ -70,15 +70,12 @@ pub fn run_scenario(arguments: RunArguments) -> Result<ExitCode> {
     let binaries = Binaries::find(arguments.vumara, None)?;
     let interrupt = Interrupt::install()?;
     let report_file = arguments.report.map(OutputFile::create).transpose()?;
-    let history_files: Vec<_> = (0..scenario.railway.area_count)
-        .map(|area| {
-            arguments
-                .history
-                .as_deref()
-                .map(|path| get_export_file(&scenario, path, area))
-        })
-        .map(|path| path.map(OutputFile::create).transpose())
-        .collect::<Result<_>>()?;
+    ensure!(
+        scenario.replicas.cores_per_replica.is_none() || !scenario.is_network(),
+        "on one machine, replicas.cores_per_replica conflicts with railway.area_count={}",
+        scenario.railway.area_count
+    );
+    let history_export = arguments.history.map(HistoryExport::create).transpose()?;
     let mut directory = create_work_directory(arguments.work_directory)?;
     if arguments.keep {
         directory.disable_cleanup(true);
@@ -93,35 +90,8 @@ pub fn run_scenario(arguments: RunArguments) -> Result<ExitCode> {
         &interrupt,
     )
     .with_context(|| arguments.scenario.display().to_string())?;
-    for (area, file) in (0..).zip(history_files) {
-        let directory = get_area_history(&scenario, &history_directory, area);
-        let (mut check, duration) = check_directory(&directory, &report, file, &interrupt)?;
-        for violation in check
-            .violations
-            .iter_mut()
-            .filter(|_| scenario.is_network())
-        {
-            violation.message = format!("area={area}: {}", violation.message);
-        }
-        report.add_check((check, duration));
-    }
+    check_histories(&history_directory, &mut report, history_export, &interrupt)?;
     report.publish(report_file)
-}
-
-fn get_export_file(scenario: &Scenario, path: &Path, area: u32) -> PathBuf {
-    match (scenario.is_network(), path.extension()) {
-        (false, _) => path.to_owned(),
-        (true, None) => path.with_extension(format!("area-{area}")),
-        (true, Some(it)) => path.with_extension(format!("area-{area}.{}", it.display())),
-    }
-}
-
-/// The load generator records each area of a network under its name.
-fn get_area_history(scenario: &Scenario, history_directory: &Path, area: u32) -> PathBuf {
-    match scenario.is_network() {
-        true => history_directory.join(format!("area-{area}")),
-        false => history_directory.to_owned(),
-    }
 }
 
 /// Returns after every process that it started has ended.
@@ -134,30 +104,15 @@ fn measure_scenario(
 ) -> Result<Report> {
     let mut clusters = TestCluster::create_areas(scenario, work_directory)?;
     let cores = CoreAssignment::new(scenario.replicas.cores_per_replica)?;
-    let get_history =
-        |cluster: &TestCluster| get_area_history(scenario, history_directory, cluster.area);
+    let deployment = Deployment::open(&work_directory.join(DEPLOYMENT_DIRECTORY), scenario)?;
+    let get_history = |cluster: &TestCluster| {
+        deployment.areas[cluster.area as usize].get_history_directory(history_directory)
+    };
+    save_headers(scenario, &deployment, history_directory, true)?;
     for cluster in &mut clusters {
-        let layout = cluster.config.load_layout()?;
-        build_header(scenario, &cluster.config, layout, true).save(&get_history(cluster))?;
         cluster.start(scenario, binaries, &cores)?;
     }
-    let occurrences = Vec::from_iter(clusters.iter().flat_map(|it| &it.occurrences).cloned());
-    let has_outage =
-        |it: &&TestCluster| !it.find_outages(scenario, &ScheduleClock::new(0)).is_empty();
-    let config = LoadConfig {
-        network_file: (scenario.is_network()).then(|| work_directory.join(NETWORK_DIRECTORY)),
-        failing_areas: clusters
-            .iter()
-            .filter(has_outage)
-            .map(|it| it.area)
-            .collect(),
-        ..build_load_config(
-            scenario,
-            &clusters[0].directory,
-            &occurrences,
-            history_directory,
-        )
-    };
+    let config = build_load_config(scenario, &deployment, history_directory);
     let generator = spawn_generator(config.clone())?;
     let mut areas = Vec::new();
     for cluster in &mut clusters {
@@ -191,7 +146,7 @@ fn measure_scenario(
         outages: results::merge_outages(&observations),
         load: &load,
     };
-    (clusters.iter()).try_for_each(|cluster| share_result.save(&get_history(cluster)))?;
+    share_result.save(history_directory)?;
     let mut report = results::build_report(scenario, &clusters, &load, &observations);
     if let Some(count) = scenario
         .replicas

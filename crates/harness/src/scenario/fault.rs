@@ -154,6 +154,9 @@ pub struct Fault {
     pub one_way: bool,
     #[serde(default)]
     pub isolate_devices: bool,
+    /// With `isolate_devices`, the area's own devices stay on its side of the partition.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keep_local_devices: bool,
     /// Makes every sync a no-op, to show that a `power_loss` scenario detects missing syncs.
     #[serde(default)]
     pub skip_syncs: bool,
@@ -219,6 +222,11 @@ impl Fault {
                 "{name} applies only to kind={kind}"
             );
         }
+        ensure!(
+            !self.keep_local_devices
+                || (self.isolate_devices && self.replicas.len() == REPLICA_COUNT),
+            "keep_local_devices requires isolate_devices and all {REPLICA_COUNT} replicas"
+        );
         self.parse_behaviour()?;
         ensure!(
             self.kind != FaultKind::ClockOffset || self.offset_s.is_some(),

@@ -12,10 +12,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
-use vumara_config::{Visibility, read_toml};
+use vumara_config::{Visibility, is_area_listing, read_partition, read_toml};
 use vumara_consensus::Settings;
 use vumara_layout::{
-    GeneratorConfig, Layout, MAX_AREA_COUNT, generate_layout, generate_through_layout,
+    Assignment, GeneratorConfig, Layout, MAX_AREA_COUNT, Partition, generate_layout,
+    generate_through_layout,
 };
 use vumara_layout_import::{ImportOptions, import_layout};
 use vumara_load::{LoadStep, Phase, StopAll};
@@ -25,7 +26,7 @@ use vumara_server::DeviceSettings;
 
 pub use behaviour::Behaviour;
 pub use fault::{EndCondition, Fault, FaultKind};
-pub use schedule::{Occurrence, expand_faults, find_affected_replicas, find_excess_byzantine};
+pub use schedule::{Occurrence, expand_area_faults, find_affected_replicas, find_excess_byzantine};
 
 const MAX_DURATION_S: f64 = 86_400.0;
 pub const SENSORS_PER_TRAIN: u32 = 15;
@@ -80,6 +81,8 @@ pub struct Railway {
     pub sensor_count: Option<u32>,
     pub layout: Option<PathBuf>,
     pub area_count: u32,
+    /// Each area's share of the blocks. The default is equal shares.
+    pub area_weights: Vec<u32>,
     pub hub_zipf_exponent: f64,
     pub phase: Phase,
     pub motion_speedup: f64,
@@ -93,6 +96,7 @@ impl Default for Railway {
             sensor_count: None,
             layout: None,
             area_count: 1,
+            area_weights: Vec::new(),
             hub_zipf_exponent: 1.0,
             phase: Phase::Uniform,
             motion_speedup: 5.0,
@@ -205,18 +209,6 @@ impl Scenario {
         Ok(scenario)
     }
 
-    /// Like [`Self::load`], for a command that runs only one cluster.
-    pub fn load_for_cluster(path: &Path) -> Result<Self> {
-        let scenario = Self::load(path)?;
-        ensure!(
-            !scenario.is_network(),
-            "{}: railway.area_count={} must be 1, since only `run` starts a network",
-            path.display(),
-            scenario.railway.area_count
-        );
-        Ok(scenario)
-    }
-
     pub fn is_network(&self) -> bool {
         self.railway.area_count > 1
     }
@@ -240,7 +232,11 @@ impl Scenario {
     /// Imports or generates the track.
     pub fn build_layout(&self) -> Result<Layout> {
         let railway = &self.railway;
-        if let Some(path) = &railway.layout {
+        if let Some(path) = railway.layout.as_deref().filter(|it| is_area_listing(it)) {
+            let partition = read_partition(path).context("railway.layout")?;
+            let merged = partition.network.merge(&partition.crossing_routes)?;
+            return Ok(Layout::clone(merged.layout()));
+        } else if let Some(path) = &railway.layout {
             return Ok(import_layout(path, &ImportOptions::default())
                 .context("railway.layout")?
                 .layout);
@@ -256,6 +252,23 @@ impl Scenario {
             hub_zipf_exponent: railway.hub_zipf_exponent,
         })
         .context("railway")
+    }
+
+    /// Divides the track into areas, or reads the output of `vumara layout partition`.
+    pub fn build_partition(&self) -> Result<Partition> {
+        let railway = &self.railway;
+        if let Some(path) = railway.layout.as_deref().filter(|it| is_area_listing(it)) {
+            let partition = read_partition(path).context("railway.layout")?;
+            let area_count = partition.network.areas().len();
+            ensure!(
+                area_count == railway.area_count as usize && railway.area_weights.is_empty(),
+                "railway.layout={path:?} is divided already, so it needs railway.area_count={area_count} and no railway.area_weights"
+            );
+            return Ok(partition);
+        }
+        let (layout, mut weights) = (self.build_layout()?, railway.area_weights.clone());
+        weights.resize(railway.area_count as usize, 1);
+        Ok(layout.partition(&Assignment::from_weights(&layout, &weights).context("railway")?)?)
     }
 
     /// Returns the interval between stops of single trains, if there are any.
@@ -336,7 +349,7 @@ impl Scenario {
     }
 
     fn validate_areas(&self) -> Result<()> {
-        let (area_count, load) = (self.railway.area_count, &self.load);
+        let (area_count, weights) = (self.railway.area_count, &self.railway.area_weights);
         check_range("railway.area_count", area_count, 1..=MAX_AREA_COUNT as u32)?;
         for (index, fault) in self.faults.iter().enumerate() {
             check_range(
@@ -344,37 +357,19 @@ impl Scenario {
                 fault.area,
                 0..=area_count - 1,
             )?;
-        }
-        let is_change = |fault: &Fault| fault.kind.is_change();
-        for (name, is_set) in [
-            (
-                "connections.partial_reach_count",
-                self.connections.partial_reach_count > 0,
-            ),
-            (
-                "replicas.cores_per_replica",
-                self.replicas.cores_per_replica.is_some(),
-            ),
-            (
-                "load.dispatcher_interval_ms",
-                load.dispatcher_interval_ms.is_some(),
-            ),
-            (
-                "load.stuck_sensor_interval_ms",
-                load.stuck_sensor_interval_ms.is_some(),
-            ),
-            ("load.rescue_interval_ms", load.rescue_interval_ms.is_some()),
-            ("load.stop_all", !load.stop_all.is_empty()),
-            (
-                "a fault that makes a change",
-                self.faults.iter().any(is_change),
-            ),
-        ] {
             ensure!(
-                !is_set || area_count == 1,
-                "{name} conflicts with railway.area_count={area_count}"
+                !fault.keep_local_devices || area_count > 1,
+                "faults[{index}].keep_local_devices conflicts with railway.area_count={area_count}"
             );
         }
+        ensure!(
+            weights.is_empty() || (weights.len() == area_count as usize && !weights.contains(&0)),
+            "railway.area_weights={weights:?} must have railway.area_count={area_count} positive entries"
+        );
+        ensure!(
+            self.connections.partial_reach_count == 0 || area_count == 1,
+            "connections.partial_reach_count conflicts with railway.area_count={area_count}"
+        );
         Ok(())
     }
 

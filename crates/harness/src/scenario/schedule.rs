@@ -30,7 +30,7 @@ impl Occurrence {
 }
 
 /// Returns every occurrence in order of start.
-pub fn expand_faults(scenario: &Scenario, entries: &[ReplicaEntry]) -> Vec<Occurrence> {
+pub(super) fn expand_faults(scenario: &Scenario, entries: &[ReplicaEntry]) -> Vec<Occurrence> {
     let mut occurrences = Vec::new();
     let mut replica_random = ChaCha8Rng::seed_from_u64(scenario.seed);
     for (fault_index, fault) in scenario.faults.iter().enumerate() {
@@ -50,6 +50,17 @@ pub fn expand_faults(scenario: &Scenario, entries: &[ReplicaEntry]) -> Vec<Occur
         }
     }
     occurrences.sort_by(|first, second| first.start_s.total_cmp(&second.start_s));
+    occurrences
+}
+
+/// Like [`expand_faults`], for the faults of `area`.
+pub fn expand_area_faults(
+    scenario: &Scenario,
+    area: u32,
+    entries: &[ReplicaEntry],
+) -> Vec<Occurrence> {
+    let mut occurrences = expand_faults(scenario, entries);
+    occurrences.retain(|occurrence| scenario.faults[occurrence.fault_index].area == area);
     occurrences
 }
 

@@ -3,6 +3,7 @@ use std::fs;
 use vumara_config::{ReplicaAddresses, ReplicaEntry};
 use vumara_protocol::PublicKey;
 
+use super::schedule::expand_faults;
 use super::*;
 
 fn build_entries() -> Vec<ReplicaEntry> {
@@ -124,8 +125,8 @@ fn errors_name_the_file_the_field_and_the_value() {
             "railway.area_count=0",
         ),
         (
-            "[railway]\narea_count = 2\n[load]\nrescue_interval_ms = 5".to_owned(),
-            "rescue_interval_ms conflicts",
+            "[railway]\narea_count = 2\narea_weights = [1]".to_owned(),
+            "railway.area_weights=[1]",
         ),
         (format!("{crash}replicas = [7]"), "replica_index=7"),
         (format!("{crash}replicas = [0]\nat_s = 30"), "at_s=30"),

@@ -28,9 +28,13 @@ impl Application for Fleet {
 
     /// The trains' groups were added first.
     fn carries_trains(&self, connection: ConnectionId) -> bool {
-        let trains_per_group = self.setup.config.trains_per_connection as usize;
-        self.client.split_connection(connection).1.group.0 as usize * trains_per_group
-            < self.trains.len()
+        (self.client.split_connection(connection).1.group.0 as usize) < self.train_group_areas.len()
+    }
+
+    /// Sensors and dispatchers are in the area that they address.
+    fn find_local_area(&self, connection: ConnectionId) -> Option<AreaId> {
+        let (area, connection) = self.client.split_connection(connection);
+        (self.train_group_areas.get(connection.group.0 as usize)).map_or(Some(area), |it| *it)
     }
 
     /// The clock is read after the answers were verified and before the inputs are written.
@@ -91,7 +95,7 @@ impl Fleet {
                     let handle = DeviceHandle::Sensor(sensor);
                     self.handle_open(now, area, handle, input.device, acknowledgement.outcome);
                 } else {
-                    self.handle_acknowledgement(now, sensor, ticket);
+                    self.handle_acknowledgement(now, area, sensor, ticket);
                 }
             }
             Event::Answered {
@@ -165,8 +169,18 @@ impl Fleet {
     }
 
     #[inline]
-    fn handle_acknowledgement(&mut self, now: Micros, handle: SensorHandle, ticket: Ticket) {
+    fn handle_acknowledgement(
+        &mut self,
+        now: Micros,
+        area: AreaId,
+        handle: SensorHandle,
+        ticket: Ticket,
+    ) {
         let sensor = &mut self.sensors[handle.0 as usize];
+        if let Clients::Network(areas) = &mut self.client {
+            let scheduled_us = sensor.pending.get_scheduled_times(ticket);
+            areas.waits.record_reports(now, area, scheduled_us, true);
+        }
         self.reports.end_waits(now, &mut sensor.pending, ticket);
         if !std::mem::replace(&mut sensor.is_acknowledged, true) {
             self.ready_sensor_count += 1;
@@ -230,7 +244,7 @@ impl Fleet {
     ) {
         (self.commands).end_waits(now, &mut self.pending_commands[handle.0 as usize], ticket);
         let reply = CommandReply::decode(&answer.decision).ok();
-        if let Some(dispatcher) = self.dispatcher.as_mut().filter(|it| it.handle == handle) {
+        if let Some(dispatcher) = self.dispatchers.iter_mut().find(|it| it.handle == handle) {
             dispatcher.script.handle_reply(answer.height, reply);
         } else if let Some(dispatcher) =
             (self.stop_sources.dispatchers.iter_mut()).find(|it| it.handle == handle)

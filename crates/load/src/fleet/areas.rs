@@ -5,36 +5,27 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use vumara_authority::{
     AuthorityEnd, BlockId, HeldBlock, Outcome, Request, SegmentId, SensorState, TrainReply,
 };
 use vumara_client::{
-    Client, DeviceHandle, Event, GroupId, Micros, NetworkClient, NetworkEvent, NetworkGroupId,
-    NetworkRequest, NetworkTrainHandle, SensorHandle, Ticket, TrainHandle, read_monotonic_us,
+    Client, DeviceHandle, DispatcherHandle, Event, GroupId, Micros, NetworkClient, NetworkEvent,
+    NetworkGroupId, NetworkRequest, NetworkTrainHandle, SensorHandle, Ticket, TrainHandle,
+    read_monotonic_us,
 };
 use vumara_layout::{AreaId, NetworkBlock, NetworkSegment};
 use vumara_protocol::{DeviceId, DeviceKeys, REPLICA_COUNT, ReplicaMask};
 
-use crate::LoadError;
+use super::area_waits::AreaWaits;
+use crate::permission_monitor::PermissionMonitor;
 use crate::setup::{NetworkSetup, Setup};
-use crate::wait_recorder::WaitRecorder;
-
-/// A request of the fleet that some area of its path has not answered.
-struct PendingRequest {
-    ticket: Ticket,
-    scheduled_us: Micros,
-    /// Its path names no area that fails.
-    is_unaffected: bool,
-    /// Each with the ticket in that area's client.
-    awaited_areas: Vec<(AreaId, Ticket)>,
-}
+use crate::wait_recorder::PendingWaits;
+use crate::{LoadError, LoadResult};
 
 struct AreaTrain {
     /// Before the first one, `None`.
     request: Option<NetworkRequest>,
-    last_ticket: Ticket,
-    /// From the oldest.
-    pending: VecDeque<PendingRequest>,
     /// By area.
     key_generations: Vec<u16>,
 }
@@ -49,22 +40,33 @@ pub(crate) struct AreaClients {
     fleet_sensors: Vec<Vec<SensorHandle>>,
     /// A group of the fleet has connections to each area of its sensors.
     sensor_groups: Vec<FxHashMap<AreaId, GroupId>>,
-    pub(super) unaffected_requests: WaitRecorder,
+    /// By the fleet's handle.
+    pub(super) dispatchers: Vec<(AreaId, DispatcherHandle)>,
+    pub(super) waits: AreaWaits,
+    monitor: PermissionMonitor,
+    /// The events that `monitor` has seen, and the fleet has not.
+    events: VecDeque<NetworkEvent>,
 }
 
 impl AreaClients {
     pub(super) fn new(
-        setup: &Arc<NetworkSetup>,
+        setup: &Setup,
+        network: &Arc<NetworkSetup>,
         clients: Vec<(Client, [SocketAddr; REPLICA_COUNT])>,
     ) -> Self {
         Self {
             fleet_sensors: vec![Vec::new(); clients.len()],
-            client: NetworkClient::new(setup.network.clone(), clients),
-            setup: setup.clone(),
+            client: NetworkClient::new(network.network.clone(), clients),
+            setup: network.clone(),
             trains: Vec::new(),
             sensors: Vec::new(),
             sensor_groups: Vec::new(),
-            unaffected_requests: WaitRecorder::new(),
+            dispatchers: Vec::new(),
+            waits: AreaWaits::new(&setup.config, &network.network),
+            monitor: PermissionMonitor::new(
+                (setup.clusters.iter()).map(|it| it.parameters.permission_lifetime_ms),
+            ),
+            events: VecDeque::new(),
         }
     }
 
@@ -83,10 +85,9 @@ impl AreaClients {
         let areas = self.setup.network.area_ids();
         self.trains.push(AreaTrain {
             request: None,
-            last_ticket: Ticket::default(),
-            pending: VecDeque::new(),
             key_generations: vec![0; areas.len()],
         });
+        self.waits.add_train(setup.find_cut_off_area(index));
         let keys = areas.map(|area| (area, setup.derive_train_keys(area, index)));
         let handle = (self.client).add_train(
             read_monotonic_us(),
@@ -111,6 +112,16 @@ impl AreaClients {
         self.sensors.push((area, client.add_sensor(*group, keys)?));
         self.fleet_sensors[area.index()].push(handle);
         Ok(handle)
+    }
+
+    /// Returns the fleet's handle for a dispatcher that was added to the client of `area`.
+    pub(super) fn register_dispatcher(
+        &mut self,
+        area: AreaId,
+        handle: DispatcherHandle,
+    ) -> DispatcherHandle {
+        self.dispatchers.push((area, handle));
+        DispatcherHandle(self.dispatchers.len() as u32 - 1)
     }
 
     fn get_sensor(&mut self, sensor: SensorHandle) -> (&mut Client, SensorHandle) {
@@ -182,72 +193,83 @@ impl AreaClients {
             Some(marks) => NetworkRequest::Move { path, marks },
             None => NetworkRequest::Register { path },
         };
-        let mut awaited_areas =
-            self.client
-                .send_request(now, NetworkTrainHandle(handle.0), &request)?;
-        let is_named = |area: &AreaId| request.get_path().iter().any(|it| it.area == *area);
-        awaited_areas.retain(|(area, _)| is_named(area));
-        let train = &mut self.trains[handle.0 as usize];
-        train.last_ticket.0 += 1;
-        train.pending.push_back(PendingRequest {
-            ticket: train.last_ticket,
-            scheduled_us,
-            is_unaffected: !self.setup.failing_areas.iter().any(is_named),
-            awaited_areas,
-        });
-        train.request = Some(request);
+        let tickets = (self.client).send_request(now, NetworkTrainHandle(handle.0), &request)?;
+        (self.waits).begin_request(scheduled_us, handle, request.get_path(), tickets);
+        self.trains[handle.0 as usize].request = Some(request);
         Ok(())
     }
 
-    /// Returns the newest ticket of the fleet that the answer of `area` to `ticket` completes, or
-    /// [`Ticket::OPEN`].
-    fn settle_requests(&mut self, train: TrainHandle, area: AreaId, ticket: Ticket) -> Ticket {
-        let pending = &mut self.trains[train.0 as usize].pending;
-        for request in pending.iter_mut() {
-            (request.awaited_areas).retain(|it| it.0 != area || it.1 > ticket);
+    /// Adds the waits by area to `result`. `pending_reports` are by the fleet's handle.
+    pub(super) fn finish<'a>(
+        mut self,
+        now: Micros,
+        pending_reports: impl Iterator<Item = &'a PendingWaits>,
+        result: &mut LoadResult,
+    ) {
+        for (pending, &(area, _)) in pending_reports.zip(&self.sensors) {
+            let scheduled_us = pending.get_scheduled_times(Ticket(u64::MAX));
+            self.waits.record_reports(now, area, scheduled_us, false);
         }
-        let count =
-            (pending.iter().rposition(|it| it.awaited_areas.is_empty())).map_or(0, |it| it + 1);
-        let (now, mut settled_ticket) = (read_monotonic_us(), Ticket::OPEN);
-        for request in pending.drain(..count) {
-            settled_ticket = request.ticket;
-            if request.is_unaffected {
-                (self.unaffected_requests).record_wait(request.scheduled_us, now, true);
-            }
-        }
-        settled_ticket
+        self.waits.finish(now, result);
     }
 
-    /// Counts the unanswered requests with the time that they have waited until `now`.
-    pub(super) fn record_unanswered(&mut self, now: Micros) {
-        let pending = self.trains.iter().flat_map(|train| &train.pending);
-        for request in pending.filter(|it| it.is_unaffected) {
-            (self.unaffected_requests).record_wait(request.scheduled_us, now, false);
+    /// Takes all events, since the client's permissions already depend on all of them.
+    fn collect_events(&mut self) {
+        let mut clock = None;
+        while let Some(event) = self.client.poll_event() {
+            let (area, train) = (event.area, event.train.map(|it| it.0));
+            match (&event.event, train) {
+                (Event::Sent { input, .. }, Some(train)) => {
+                    let now = *clock.get_or_insert_with(read_monotonic_us);
+                    self.monitor.record_input(now, train, area, input);
+                }
+                (Event::Answered { certificate, .. }, Some(train)) => {
+                    self.monitor.record_answer(train, area, &certificate.answer)
+                }
+                (Event::Reconfigured(_), _) => {
+                    let parameters = self.client.get_area_client(area).get_parameters();
+                    (self.monitor).allow_lifetime(area, parameters.permission_lifetime_ms);
+                }
+                _ => {}
+            }
+            self.events.push_back(event);
         }
+    }
+
+    /// Returns why the certified replies to `train` do not permit the blocks of `permitted` until
+    /// `valid_until_us`. The segments are those of the merged layout.
+    pub(super) fn find_permission_defect(
+        &self,
+        valid_until_us: Micros,
+        train: TrainHandle,
+        occupied: &[SegmentId],
+        permitted: &[HeldBlock],
+    ) -> Option<String> {
+        let convert = |segment| self.setup.merged.to_network_segment(segment);
+        let segments: SmallVec<[_; 16]> = permitted.iter().map(|it| convert(it.segment)).collect();
+        let (network, front) = (&self.setup.network, convert(*occupied.last()?));
+        (self.monitor).find_defect(network, valid_until_us, train.0, front, &segments)
     }
 
     /// Returns the next event with the fleet's handles and tickets. An input that the client has sent
     /// by itself, and an answer that completes no request, have [`Ticket::OPEN`].
     pub(super) fn poll_event(&mut self) -> Option<(AreaId, Event)> {
+        if self.events.is_empty() {
+            self.collect_events();
+        }
         let NetworkEvent {
             area,
             train,
             mut event,
-        } = self.client.poll_event()?;
+        } = self.events.pop_front()?;
         match (&mut event, train.map(|it| TrainHandle(it.0))) {
             (Event::Sent { device, ticket, .. }, Some(train)) => {
-                let mut pending = self.trains[train.0 as usize].pending.iter();
-                let request = pending.find(|it| it.awaited_areas.contains(&(area, *ticket)));
-                (*device, *ticket) = (
-                    DeviceHandle::Train(train),
-                    request.map_or(Ticket::OPEN, |it| it.ticket),
-                );
+                *device = DeviceHandle::Train(train);
+                *ticket = self.waits.find_ticket(train, area, *ticket);
             }
             (Event::Answered { device, ticket, .. }, Some(train)) => {
-                (*device, *ticket) = (
-                    DeviceHandle::Train(train),
-                    self.settle_requests(train, area, *ticket),
-                );
+                *device = DeviceHandle::Train(train);
+                *ticket = (self.waits).settle_requests(read_monotonic_us(), train, area, *ticket);
             }
             (Event::BlockOccupied { train, segment }, Some(handle)) => {
                 let occupied = NetworkSegment::from((area, *segment));
@@ -262,6 +284,23 @@ impl AreaClients {
                 | Event::ObservationRequested { sensor },
                 _,
             ) => *sensor = self.fleet_sensors[area.index()][sensor.0 as usize],
+            (
+                Event::Sent {
+                    device: DeviceHandle::Dispatcher(handle),
+                    ..
+                }
+                | Event::Answered {
+                    device: DeviceHandle::Dispatcher(handle),
+                    ..
+                },
+                _,
+            ) => {
+                let index = self
+                    .dispatchers
+                    .iter()
+                    .position(|&it| it == (area, *handle));
+                handle.0 = index.expect("every dispatcher is registered") as u32;
+            }
             _ => {}
         }
         Some((area, event))

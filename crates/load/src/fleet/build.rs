@@ -1,31 +1,24 @@
 //! Creates a region's devices, and assigns them phases and connection sets.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
-use vumara_authority::DispatcherId;
 use vumara_client::{GroupId, Micros, SensorHandle, TrainHandle};
 use vumara_history::Recorder;
-use vumara_protocol::{DeviceId, ReplicaMask};
+use vumara_layout::{BlockId, NetworkBlock};
+use vumara_protocol::ReplicaMask;
 use vumara_railway::Railway;
 
 use super::clients::Clients;
-use super::stops::{Duty, ScheduledDispatcher, StopSources, StopTimer};
-use super::{
-    Fleet, IncidentDispatchers, SimulatedDispatcher, SimulatedSensor, SimulatedTrain, Stage,
-};
-use crate::config::{SCRIPTED_DISPATCHER_COUNT, STOP_ALL_DISPATCHER};
-use crate::dispatcher::DispatcherScript;
-use crate::incidents::IncidentScript;
-use crate::reactions::{HandoverTracker, StopAllTracker, StopDispatcher, StopTracker};
+use super::dispatchers::{create_dispatchers, create_incident_dispatchers, create_stop_sources};
+use super::{Fleet, SimulatedSensor, SimulatedTrain, Stage};
+use crate::reactions::{HandoverTracker, StopAllTracker, StopTracker};
 use crate::schedule::Schedule;
-use crate::setup::{IndexedRegion, REQUEST_PERIOD_US, Setup};
+use crate::setup::{IndexedRegion, NetworkSetup, REQUEST_PERIOD_US, Setup};
 use crate::wait_recorder::{PendingWaits, WaitRecorder};
 use crate::{LoadError, LoadResult, Phase};
-
-const MAX_STOP_DISPATCHER_COUNT: usize = 8;
 
 /// Where one device sends, and when.
 struct Assignment {
@@ -35,13 +28,13 @@ struct Assignment {
     group: GroupId,
 }
 
-/// Adds the connection sets for `device_count` devices, of which the first `partial_set_count` have
-/// partial reach. Neighbouring devices share a set. Returns the devices in order of phase.
+/// Adds the connection sets for the devices at `offsets`, of which the first `partial_set_count` have
+/// partial reach. Neighbouring devices share a set.
 fn assign_devices(
     setup: &Setup,
     add_group: impl FnMut(ReplicaMask) -> GroupId,
     random: &mut ChaCha8Rng,
-    (device_count, devices_per_set): (usize, u32),
+    (offsets, devices_per_set): (&[u32], u32),
     partial_set_count: usize,
 ) -> Vec<Assignment> {
     let partial_replicas = setup
@@ -50,7 +43,7 @@ fn assign_devices(
         .iter()
         .flat_map(|reach| &reach.replicas);
     let partial_replicas: ReplicaMask = partial_replicas.copied().collect();
-    let groups: Vec<GroupId> = (0..device_count.div_ceil(devices_per_set as usize))
+    let groups: Vec<GroupId> = (0..offsets.len().div_ceil(devices_per_set as usize))
         .map(|index| {
             if index < partial_set_count {
                 partial_replicas
@@ -60,22 +53,22 @@ fn assign_devices(
         })
         .map(add_group)
         .collect();
-    let mut assignments: Vec<_> = (0..device_count)
-        .map(|offset| Assignment {
+    (offsets.iter().enumerate())
+        .map(|(index, &offset)| Assignment {
             phase: if setup.config.phase == Phase::Uniform {
                 random.random()
             } else {
                 0
             },
-            offset: offset as u32,
-            group: groups[offset * groups.len() / device_count],
+            offset,
+            group: groups[index * groups.len() / offsets.len()],
         })
-        .collect();
-    assignments.sort_unstable_by_key(|assignment| (assignment.phase, assignment.offset));
-    assignments
+        .collect()
 }
 
-fn create_schedule(assignments: &[Assignment], period_us: Micros) -> Schedule {
+/// Sorts `assignments` by phase.
+fn create_schedule(assignments: &mut [Assignment], period_us: Micros) -> Schedule {
+    assignments.sort_unstable_by_key(|assignment| (assignment.phase, assignment.offset));
     Schedule::new(
         assignments
             .iter()
@@ -85,63 +78,16 @@ fn create_schedule(assignments: &[Assignment], period_us: Micros) -> Schedule {
     )
 }
 
-/// Every region has unexpected occupancies. The dispatchers are spread over the regions of share 0.
-fn create_stop_sources(
-    setup: &Setup,
-    clients: &mut Clients,
-    random: ChaCha8Rng,
-    region_index: usize,
-) -> Result<StopSources, LoadError> {
-    let (config, roster) = (&setup.config, setup.clusters[0].roster);
-    let interval_us = config.stop_interval_ms.map(|ms| 2 * ms * 1000);
-    let mut duties = Vec::new();
-    if region_index == 0 && !config.stop_alls.is_empty() {
-        let duty = Duty::StopAll {
-            calls_us: VecDeque::new(),
-            imposed_id: None,
-        };
-        duties.push((STOP_ALL_DISPATCHER, duty));
-    }
-    if let Some(interval_us) = interval_us.filter(|_| setup.network.is_none()) {
-        let end_id = (roster.dispatcher_count).saturating_sub(SCRIPTED_DISPATCHER_COUNT);
-        let ids = (STOP_ALL_DISPATCHER + 1..end_id).take(MAX_STOP_DISPATCHER_COUNT);
-        let (count, thread_count) = (ids.len(), setup.region_count / config.share.count);
-        let own_ids = (ids.enumerate()).filter(|(index, _)| index % thread_count == region_index);
-        duties.extend(own_ids.map(|(index, id)| {
-            let timer = StopTimer::new(interval_us, index, count);
-            (id, Duty::StopTrains(timer))
-        }));
-    }
-    let (mut dispatchers, mut group) = (Vec::new(), None);
-    for (id, duty) in duties {
-        let client = clients.get_dispatching_client();
-        let group = *group.get_or_insert_with(|| client.add_group(ReplicaMask::ALL));
-        let device = DeviceId(roster.device_count() - roster.dispatcher_count + id);
-        dispatchers.push(ScheduledDispatcher {
-            handle: client.add_dispatcher(group, setup.keys[0].derive_keys(device, 0))?,
-            script: StopDispatcher::new(DispatcherId(id)),
-            duty,
-        });
-    }
-    Ok(StopSources {
-        random,
-        occupancy_timer: interval_us.map(|it| StopTimer::new(it, region_index, setup.region_count)),
-        dispatchers,
-    })
-}
-
 impl Fleet {
     pub(crate) fn new(
         setup: Arc<Setup>,
         (region_index, region): IndexedRegion,
     ) -> Result<Self, LoadError> {
         let (config, cluster) = (&setup.config, &setup.clusters[0]);
-        let roster = cluster.roster;
         let mut client = Clients::new(&setup);
         let link_stores = client.open_link_stores(&setup);
         let mut random = ChaCha8Rng::seed_from_u64(config.seed);
         random.set_stream(region_index as u64);
-        let derive_keys = |device| setup.keys[0].derive_keys(DeviceId(device), 0);
 
         let partial_set_count = config
             .partial_reach
@@ -153,11 +99,29 @@ impl Fleet {
                 .div_ceil(setup.region_count)
         };
 
-        let sizes = (region.trains.len(), config.trains_per_connection);
+        // Trains that are cut off together with an area share no connection with others.
+        let mut train_offsets = BTreeMap::<_, Vec<u32>>::new();
+        for (offset, train) in (0..).zip(region.trains.clone()) {
+            let area = setup.find_cut_off_area(train);
+            train_offsets.entry(area).or_default().push(offset);
+        }
         let partial_count = take_region_part(partial_set_count.div_ceil(2));
-        let add_group = |replicas| client.add_train_group(replicas);
-        let assignments = assign_devices(&setup, add_group, &mut random, sizes, partial_count);
-        let train_schedule = create_schedule(&assignments, REQUEST_PERIOD_US);
+        let (mut assignments, mut train_group_areas) = (Vec::new(), Vec::new());
+        for (&area, offsets) in &train_offsets {
+            let sizes = (&offsets[..], config.trains_per_connection);
+            let add_group = |replicas| {
+                train_group_areas.push(area);
+                client.add_train_group(replicas)
+            };
+            assignments.extend(assign_devices(
+                &setup,
+                add_group,
+                &mut random,
+                sizes,
+                partial_count,
+            ));
+        }
+        let train_schedule = create_schedule(&mut assignments, REQUEST_PERIOD_US);
         let mut trains = Vec::with_capacity(assignments.len());
         let mut train_handles = vec![TrainHandle(0); assignments.len()];
         for Assignment { offset, group, .. } in assignments {
@@ -173,12 +137,15 @@ impl Fleet {
             });
         }
 
-        let sizes = (region.blocks.len(), config.sensors_per_connection);
+        let offsets = Vec::from_iter(0..region.blocks.len() as u32);
+        let sizes = (&offsets[..], config.sensors_per_connection);
         let partial_count = take_region_part(partial_set_count / 2);
         let add_group = |replicas| client.add_sensor_group(replicas);
-        let assignments = assign_devices(&setup, add_group, &mut random, sizes, partial_count);
-        let sensor_schedule =
-            create_schedule(&assignments, cluster.parameters.report_interval_ms * 1000);
+        let mut assignments = assign_devices(&setup, add_group, &mut random, sizes, partial_count);
+        let sensor_schedule = create_schedule(
+            &mut assignments,
+            cluster.parameters.report_interval_ms * 1000,
+        );
         let mut sensors = Vec::with_capacity(assignments.len());
         let mut block_sensors = vec![SensorHandle(0); assignments.len()];
         for Assignment { offset, group, .. } in assignments {
@@ -193,41 +160,23 @@ impl Fleet {
             });
         }
 
-        let mut dispatcher = None;
-        if let Some(interval_ms) = config.dispatcher_interval_ms.filter(|_| region_index == 0) {
-            let client = client.get_dispatching_client();
-            let group = client.add_group(ReplicaMask::ALL);
-            let (id, train_count) = (
-                DispatcherId(roster.dispatcher_count - 1),
-                setup.plan.train_count(),
-            );
-            dispatcher = Some(SimulatedDispatcher {
-                handle: client.add_dispatcher(group, derive_keys(roster.device_count() - 1))?,
-                script: DispatcherScript::new(id, roster.sensor_count, train_count, config.seed),
-                interval_us: interval_ms * 1000,
-                next_due_us: Micros::MAX,
-            });
-        }
-
-        let mut incidents = None;
-        if region_index == 0
-            && config
-                .stuck_sensor_interval_ms
-                .or(config.rescue_interval_ms)
-                .is_some()
-        {
-            let client = client.get_dispatching_client();
-            let group = client.add_group(ReplicaMask::ALL);
-            let mut add_dispatcher =
-                |offset| client.add_dispatcher(group, derive_keys(roster.device_count() - offset));
-            incidents = Some(IncidentDispatchers {
-                handles: [add_dispatcher(2)?, add_dispatcher(3)?],
-                script: IncidentScript::new(config),
-            });
-        }
-
+        let dispatchers =
+            create_dispatchers(&setup, &mut client, (region_index, &region), &train_handles)?;
+        let incidents = create_incident_dispatchers(&setup, &mut client, region_index)?;
         let stop_sources = create_stop_sources(&setup, &mut client, random, region_index)?;
-        let dispatcher_count = SCRIPTED_DISPATCHER_COUNT as usize + stop_sources.dispatchers.len();
+        let dispatcher_count = dispatchers.len()
+            + incidents.as_ref().map_or(0, |it| it.handles.len())
+            + stop_sources.dispatchers.len();
+        let mut handovers = HandoverTracker::new(&region);
+        if let Some(NetworkSetup { network, merged }) = setup.network.as_deref() {
+            let get_start = |area| {
+                merged.to_merged_block(NetworkBlock {
+                    area,
+                    block: BlockId(0),
+                })
+            };
+            handovers.area_starts = network.area_ids().skip(1).map(get_start).collect();
+        }
 
         let directories = config
             .history_directory
@@ -251,7 +200,8 @@ impl Fleet {
         let initial_statuses = client.list_replica_statuses();
         Ok(Self {
             railway: Railway::new(setup.plan.clone(), &region, config.motion_speedup)?,
-            handovers: HandoverTracker::new(&region),
+            handovers,
+            permission_findings: Default::default(),
             stops: StopTracker::new(),
             stop_alls: StopAllTracker::new(trains.len()),
             client,
@@ -261,7 +211,8 @@ impl Fleet {
             block_sensors,
             trains,
             train_handles,
-            dispatcher,
+            train_group_areas,
+            dispatchers,
             incidents,
             stop_sources,
             pending_commands: Vec::from_iter(

@@ -2,10 +2,10 @@
 
 use std::borrow::Cow;
 
-use vumara_authority::{BlockId, HeldBlock, Request, SegmentId, SensorState, TrainReply};
+use vumara_authority::{BlockId, Command, HeldBlock, Request, SegmentId, SensorState, TrainReply};
 use vumara_client::{
-    Client, ConnectionId, DeviceHandle, Endpoint, Event, GroupId, LinkStore, Micros, ReplicaStatus,
-    SensorHandle, Ticket, TrainHandle,
+    Client, ConnectionId, DeviceHandle, DispatcherHandle, Endpoint, Event, GroupId, LinkStore,
+    Micros, ReplicaStatus, SensorHandle, Ticket, TrainHandle,
 };
 use vumara_config::ClusterConfig;
 use vumara_layout::AreaId;
@@ -37,7 +37,7 @@ impl Clients {
             (client, cluster.get_device_addresses())
         }));
         match &setup.network {
-            Some(network) => Self::Network(Box::new(AreaClients::new(network, clients))),
+            Some(network) => Self::Network(Box::new(AreaClients::new(setup, network, clients))),
             None => Self::Cluster(Box::new(clients.swap_remove(0).0)),
         }
     }
@@ -82,14 +82,42 @@ impl Clients {
         }
     }
 
-    /// Returns the client that the dispatchers use. A network has none.
-    pub(super) fn get_dispatching_client(&mut self) -> &mut Client {
-        match self {
-            Self::Cluster(client) => client,
-            Self::Network(_) => {
-                unreachable!("`LoadConfig::validate` refuses dispatchers in a network")
-            }
+    /// Adds the dispatchers `ids` of `area` on one connection set.
+    pub(super) fn add_dispatchers(
+        &mut self,
+        setup: &Setup,
+        area: AreaId,
+        ids: &[u32],
+    ) -> Result<Vec<DispatcherHandle>, LoadError> {
+        let roster = setup.clusters[area.index()].roster;
+        let (mut handles, mut group) = (Vec::new(), None);
+        for id in ids {
+            let client = self.get_area_client(area);
+            let group = *group.get_or_insert_with(|| client.add_group(ReplicaMask::ALL));
+            let device = DeviceId(roster.device_count() - roster.dispatcher_count + id);
+            let keys = setup.keys[area.index()].derive_keys(device, 0);
+            let handle = client.add_dispatcher(group, keys)?;
+            handles.push(match self {
+                Self::Cluster(_) => handle,
+                Self::Network(areas) => areas.register_dispatcher(area, handle),
+            });
         }
+        Ok(handles)
+    }
+
+    /// `command` has the identifiers of the dispatcher's area.
+    pub(super) fn send_command(
+        &mut self,
+        now: Micros,
+        dispatcher: DispatcherHandle,
+        command: &Command,
+    ) -> Result<(), LoadError> {
+        let (area, handle) = match self {
+            Self::Cluster(_) => (AreaId(0), dispatcher),
+            Self::Network(areas) => areas.dispatchers[dispatcher.0 as usize],
+        };
+        (self.get_area_client(area)).send_command(now, handle, command)?;
+        Ok(())
     }
 
     pub(super) fn add_train_group(&mut self, replicas: ReplicaMask) -> GroupId {

@@ -46,6 +46,7 @@ impl Fleet {
             self.handovers.record_unfinished(now);
             for recorder in [
                 &mut self.handovers.completed,
+                &mut self.handovers.completed_at_borders,
                 &mut self.handovers.interrupted,
             ] {
                 recorder.measured_us.end = 0;

@@ -1,9 +1,11 @@
 //! The trains and sensors of one region, and the client that carries their inputs.
 
 mod answers;
+mod area_waits;
 mod areas;
 mod build;
 mod clients;
+mod dispatchers;
 mod drain;
 mod permission;
 mod sending;
@@ -17,22 +19,22 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use vumara_authority::BlockId;
 use vumara_client::{
-    DispatcherHandle, LinkStore, Micros, ReplicaStatus, SensorHandle, Ticket, TrainHandle,
-    read_monotonic_us,
+    LinkStore, Micros, ReplicaStatus, SensorHandle, Ticket, TrainHandle, read_monotonic_us,
 };
 use vumara_history::Recorder;
+use vumara_layout::AreaId;
 use vumara_protocol::REPLICA_COUNT;
 use vumara_railway::{Railway, Region};
 
 use crate::config::convert_to_us;
-use crate::dispatcher::DispatcherScript;
-use crate::incidents::IncidentScript;
+use crate::permission_monitor::PermissionFindings;
 use crate::reactions::{HandoverTracker, StopAllTracker, StopTracker};
 use crate::schedule::Schedule;
 use crate::setup::Setup;
 use crate::wait_recorder::{PendingWaits, WaitRecorder};
 use crate::{LoadError, LoadResult, Progress};
 use clients::Clients;
+use dispatchers::{IncidentDispatchers, SimulatedDispatcher};
 use stops::StopSources;
 
 /// The steps of start-up, in order.
@@ -68,19 +70,6 @@ struct SimulatedTrain {
     is_ready: bool,
 }
 
-/// The two dispatchers who resolve incidents.
-struct IncidentDispatchers {
-    handles: [DispatcherHandle; 2],
-    script: IncidentScript,
-}
-
-struct SimulatedDispatcher {
-    handle: DispatcherHandle,
-    script: DispatcherScript,
-    interval_us: Micros,
-    next_due_us: Micros,
-}
-
 /// Devices are stored in order of phase, by client handle, so that sending walks memory in order.
 pub(crate) struct Fleet {
     setup: Arc<Setup>,
@@ -95,7 +84,10 @@ pub(crate) struct Fleet {
     trains: Vec<SimulatedTrain>,
     /// In the order of `region.trains`.
     train_handles: Vec<TrainHandle>,
-    dispatcher: Option<SimulatedDispatcher>,
+    /// By the trains' group: the area with which they are cut off, if any.
+    train_group_areas: Vec<Option<AreaId>>,
+    /// At most one per area.
+    dispatchers: Vec<SimulatedDispatcher>,
     incidents: Option<IncidentDispatchers>,
     stop_sources: StopSources,
     /// By dispatcher handle.
@@ -129,6 +121,7 @@ pub(crate) struct Fleet {
     handovers: HandoverTracker,
     stops: StopTracker,
     stop_alls: StopAllTracker,
+    permission_findings: PermissionFindings,
     /// By area, if the history is recorded.
     histories: Vec<(Recorder, PathBuf)>,
     /// The client's counters at the start of the measurement.
@@ -152,8 +145,8 @@ impl Fleet {
     }
 
     fn get_recorders(&mut self) -> impl Iterator<Item = &mut WaitRecorder> {
-        let unaffected_requests = match &mut self.client {
-            Clients::Network(areas) => Some(&mut areas.unaffected_requests),
+        let area_recorders = match &mut self.client {
+            Clients::Network(areas) => Some(areas.waits.get_recorders()),
             Clients::Cluster(_) => None,
         };
         [
@@ -162,12 +155,13 @@ impl Fleet {
             &mut self.requests,
             &mut self.commands,
             &mut self.handovers.completed,
+            &mut self.handovers.completed_at_borders,
             &mut self.handovers.interrupted,
             &mut self.stops.waits,
             &mut self.stop_alls.waits,
         ]
         .into_iter()
-        .chain(unaffected_requests)
+        .chain(area_recorders.into_iter().flatten())
     }
 
     pub(crate) fn begin_measurement(&mut self, start_us: Micros) {
@@ -184,7 +178,7 @@ impl Fleet {
         self.load_steps
             .make_contiguous()
             .sort_by_key(|&(at_us, _)| at_us);
-        if let Some(dispatcher) = &mut self.dispatcher {
+        for dispatcher in &mut self.dispatchers {
             dispatcher.next_due_us = start_us;
         }
     }
@@ -243,11 +237,12 @@ impl Fleet {
             .finish(now, self.trains.iter().map(|train| &train.pending));
         result.commands = self.commands.finish(now, self.pending_commands.iter());
         result.handovers = self.handovers.completed.into_log();
+        result.border_handovers = self.handovers.completed_at_borders.into_log();
         result.interrupted_handovers = self.handovers.interrupted.into_log();
         result.stops = self.stops.waits.into_log();
         result.stop_all = self.stop_alls.waits.into_log();
-        if let Some(dispatcher) = self.dispatcher {
-            result.violations = dispatcher.script.violations;
+        for dispatcher in self.dispatchers {
+            result.violations.extend(dispatcher.script.violations);
         }
         for dispatcher in self.stop_sources.dispatchers {
             result.violations.extend(dispatcher.script.violations);
@@ -257,6 +252,8 @@ impl Fleet {
             result.rescued_train_count = script.rescued_train_count;
             result.violations.extend(script.violations);
         }
+        result.checked_permission_count = self.permission_findings.checked_count;
+        (result.violations).extend(self.permission_findings.violations);
         result.railway = self.railway.collect_statistics();
         let statuses =
             (self.client.list_replica_statuses().into_iter()).zip(&self.initial_statuses);
@@ -264,9 +261,12 @@ impl Fleet {
             observation.outvoted_count = status.outvoted_count - initial.outvoted_count;
             observation.connection_failure_count = status.failure_count - initial.failure_count;
         }
-        if let Clients::Network(mut areas) = self.client {
-            areas.record_unanswered(now);
-            result.unaffected_requests = areas.unaffected_requests.into_log();
+        if let Clients::Network(areas) = self.client {
+            let pending_reports = self.sensors.iter().map(|sensor| &sensor.pending);
+            areas.finish(now, pending_reports, &mut result);
+        }
+        for (id, area) in (0..).map(AreaId).zip(&mut result.areas) {
+            area.distance_m = self.railway.get_area_distance_m(id);
         }
         for (recorder, path) in self.histories {
             recorder.finish(now)?;

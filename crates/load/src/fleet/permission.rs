@@ -6,7 +6,7 @@ use vumara_authority::{
 };
 use vumara_client::{Micros, TrainHandle};
 
-use super::Fleet;
+use super::{Clients, Fleet};
 use crate::reactions::Impediment;
 
 impl Fleet {
@@ -39,13 +39,19 @@ impl Fleet {
         occupied_segment: Option<SegmentId>,
     ) {
         let valid_until_us = now + self.train_schedule.period_us();
+        let train = self.trains[handle.0 as usize].index;
+        let occupied: SmallVec<[SegmentId; 8]> = self.railway.occupied_segments(train).collect();
         let Some(reply) = self.client.get_train_reply(handle) else {
             return;
         };
-        let train = self.trains[handle.0 as usize].index;
-        let occupied: SmallVec<[SegmentId; 8]> = self.railway.occupied_segments(train).collect();
         let permitted =
             (self.client).get_permitted_blocks(valid_until_us, handle, |it| occupied.contains(&it));
+        if let Clients::Network(areas) = &self.client {
+            let findings = &mut self.permission_findings;
+            let defect =
+                areas.find_permission_defect(valid_until_us, handle, &occupied, &permitted);
+            findings.record_check(train, defect);
+        }
         let segments: SmallVec<[SegmentId; 64]> =
             reply.authority.iter().map(|held| held.segment).collect();
         // A reversal that no reply has confirmed yet gives the permitted blocks other segments.

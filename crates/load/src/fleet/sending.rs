@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use vumara_authority::{BlockId, Command, Request, SegmentId, SensorState, TrainId};
-use vumara_client::{DeviceHandle, DispatcherHandle, Micros, SensorHandle, Ticket, TrainHandle};
+use vumara_authority::{BlockId, Request, SegmentId, SensorState};
+use vumara_client::{DeviceHandle, Micros, SensorHandle, Ticket, TrainHandle};
 
 use super::{Fleet, Stage};
 use crate::LoadError;
@@ -38,7 +38,7 @@ impl Fleet {
                 self.advance_simulation(now)?;
                 next_due_us = next_due_us.min(self.simulated_until_us + SIMULATION_STEP_US);
             }
-            next_due_us = next_due_us.min(self.send_due_command(now)?);
+            next_due_us = next_due_us.min(self.send_due_commands(now)?);
             self.advance_incidents(now)?;
         } else {
             self.advance_drain(now)?;
@@ -252,56 +252,5 @@ impl Fleet {
             .send_request(now, scheduled_us, handle, &request)?;
         self.record_lag(now, scheduled_us);
         Ok(())
-    }
-
-    /// Runs at least once per step of the simulation, which reports the sensors that it changes.
-    fn advance_incidents(&mut self, now: Micros) -> Result<(), LoadError> {
-        let is_measuring = self.stage == Stage::Running && now >= self.result.start_us;
-        let Some(incidents) = self.incidents.as_mut().filter(|_| is_measuring) else {
-            return Ok(());
-        };
-        incidents.script.advance_incidents(now, &mut self.railway);
-        if let Some((index, command)) = incidents.script.create_command(now) {
-            let (handle, command) = (incidents.handles[index], command.clone());
-            self.send_command(now, handle, &command)?;
-        }
-        Ok(())
-    }
-
-    pub(super) fn send_command(
-        &mut self,
-        now: Micros,
-        handle: DispatcherHandle,
-        command: &Command,
-    ) -> Result<(), LoadError> {
-        (self.commands).begin_wait(&mut self.pending_commands[handle.0 as usize], now);
-        (self.client.get_dispatching_client()).send_command(now, handle, command)?;
-        Ok(())
-    }
-
-    /// Returns when the next command is due. A dispatcher that is still waiting skips its turn.
-    fn send_due_command(&mut self, now: Micros) -> Result<Micros, LoadError> {
-        let Some(dispatcher) = &mut self.dispatcher else {
-            return Ok(Micros::MAX);
-        };
-        if dispatcher.next_due_us <= now {
-            let yield_target = self
-                .trains
-                .first()
-                .and_then(|train| Some((TrainId(train.index), train.last_held_block?)));
-            if let Some(command) = dispatcher.script.create_command(yield_target) {
-                self.commands.begin_wait(
-                    &mut self.pending_commands[dispatcher.handle.0 as usize],
-                    dispatcher.next_due_us,
-                );
-                (self.client.get_dispatching_client()).send_command(
-                    now,
-                    dispatcher.handle,
-                    command,
-                )?;
-            }
-            dispatcher.next_due_us += dispatcher.interval_us;
-        }
-        Ok(dispatcher.next_due_us)
     }
 }

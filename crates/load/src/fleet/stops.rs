@@ -7,6 +7,7 @@ use rand::rngs::ChaCha8Rng;
 use smallvec::SmallVec;
 use vumara_authority::{BlockId, Command, Restriction, RestrictionId, SegmentId, TrainId};
 use vumara_client::{DispatcherHandle, Micros, TrainHandle};
+use vumara_layout::AreaId;
 
 use super::Fleet;
 use crate::LoadError;
@@ -57,6 +58,7 @@ pub(super) enum Duty {
 
 pub(super) struct ScheduledDispatcher {
     pub(super) handle: DispatcherHandle,
+    pub(super) area: AreaId,
     pub(super) script: StopDispatcher,
     pub(super) duty: Duty,
 }
@@ -87,7 +89,8 @@ impl Fleet {
     }
 
     /// Returns a train without an unfinished stop, and the last block ahead that it is permitted on.
-    fn draw_stop_target(&mut self, now: Micros) -> Option<(u32, BlockId)> {
+    /// With `area`, the block is in that area.
+    fn draw_stop_target(&mut self, now: Micros, area: Option<AreaId>) -> Option<(u32, BlockId)> {
         if self.trains.is_empty() || self.stops.iter_unfinished().count() >= MAX_UNFINISHED_COUNT {
             return None;
         }
@@ -104,6 +107,9 @@ impl Fleet {
             let block = self.find_block(last.segment)?;
             // Three lying replicas can certify any block.
             self.region.blocks.binary_search(&block).ok()?;
+            if area.is_some_and(|area| area != self.setup.locate_block(block).area) {
+                return None;
+            }
             let is_stopping = self.stops.iter_unfinished().any(|it| it.train == train);
             (!is_stopping && !last.is_on_sight && !self.railway.is_reported_occupied(block))
                 .then_some((train, block))
@@ -114,7 +120,7 @@ impl Fleet {
     pub(super) fn begin_due_occupancy(&mut self, now: Micros, step_us: Micros) {
         let timer = self.stop_sources.occupancy_timer.as_mut();
         if timer.and_then(|it| it.poll_expiry(step_us)).is_some()
-            && let Some((train, block)) = self.draw_stop_target(now)
+            && let Some((train, block)) = self.draw_stop_target(now, None)
         {
             self.railway.set_sensor_stuck(block, true);
             self.stops.begin_stop(Stop {
@@ -156,8 +162,9 @@ impl Fleet {
 
     fn create_stop_command(&mut self, now: Micros, dispatcher_index: usize) -> Option<Command> {
         let is_measuring = now < self.stop_at_us;
-        let ScheduledDispatcher { script, duty, .. } =
-            &mut self.stop_sources.dispatchers[dispatcher_index];
+        let ScheduledDispatcher {
+            script, duty, area, ..
+        } = &mut self.stop_sources.dispatchers[dispatcher_index];
         let timer = match duty {
             Duty::StopTrains(timer) => timer,
             Duty::StopAll {
@@ -182,11 +189,12 @@ impl Fleet {
             let may_lift = !is_measuring || now + timer.period_us / 2 <= timer.due_us;
             return script.create_cleanup(may_lift || script.lifts.len() > 1);
         };
-        let (train, block) = self.draw_stop_target(now)?;
+        let area = Some(*area);
+        let (train, block) = self.draw_stop_target(now, area)?;
         let block = self.stop_sources.random.random_bool(0.5).then_some(block);
         let restriction = match block {
             Some(block) => Restriction::StopBlocks {
-                blocks: vec![block],
+                blocks: vec![self.setup.locate_block(block).block],
             },
             None => Restriction::StopTrain {
                 train: TrainId(train),

@@ -72,6 +72,8 @@ impl TrainState {
 struct Handover {
     start_us: Micros,
     waiting_trains: SmallVec<[u32; 2]>,
+    /// The section of a waiting train has track beyond a border.
+    is_at_border: bool,
 }
 
 /// Trains are identified by their index in the whole railway.
@@ -83,7 +85,11 @@ pub(crate) struct HandoverTracker {
     /// The trains that have each block among their requested blocks.
     requesters: FxHashMap<BlockId, SmallVec<[u32; 2]>>,
     handovers: FxHashMap<BlockId, Handover>,
+    /// The first block of each area but the first, ascending.
+    pub(crate) area_starts: Vec<BlockId>,
     pub(crate) completed: WaitRecorder,
+    /// Those of `completed` that began at a border.
+    pub(crate) completed_at_borders: WaitRecorder,
     /// Handovers that ended because every waiting train met another obstacle first.
     pub(crate) interrupted: WaitRecorder,
 }
@@ -99,7 +105,9 @@ impl HandoverTracker {
             blocks: vec![BlockState::default(); end_index - first_block_index],
             requesters: FxHashMap::default(),
             handovers: FxHashMap::default(),
+            area_starts: Vec::new(),
             completed: WaitRecorder::new(),
+            completed_at_borders: WaitRecorder::new(),
             interrupted: WaitRecorder::new(),
         }
     }
@@ -179,6 +187,9 @@ impl HandoverTracker {
                     .expect("the train waits in it");
                 self.completed.record_wait(handover.start_us, now, true);
                 self.completed.answered_count += 1;
+                if handover.is_at_border {
+                    (self.completed_at_borders).record_wait(handover.start_us, now, true);
+                }
                 for train in handover.waiting_trains {
                     (self.get_train_mut(train).handover_blocks).retain(|it| *it != block);
                 }
@@ -232,6 +243,15 @@ impl HandoverTracker {
             && (state.find_section(block)).is_some_and(|section| section.iter().all(is_available))
     }
 
+    /// Returns whether the section of `train` for `block` leaves the area of its last held block.
+    fn crosses_border(&self, train: u32, block: BlockId) -> bool {
+        let state = self.get_train(train);
+        let get_area = |block: &BlockId| self.area_starts.partition_point(|start| start <= block);
+        let area = state.path[..state.held_count].last().map(get_area);
+        (state.find_section(block).into_iter().flatten())
+            .any(|it| area.is_some_and(|area| area != get_area(it)))
+    }
+
     /// Frees `block` if it is both released and observed as clear.
     fn begin_handover(&mut self, now: Micros, block: BlockId) {
         let state = self.get_block_mut(block);
@@ -248,6 +268,7 @@ impl HandoverTracker {
         if !waiting_trains.is_empty() {
             let handover = Handover {
                 start_us: now,
+                is_at_border: (waiting_trains.iter()).any(|&it| self.crosses_border(it, block)),
                 waiting_trains,
             };
             self.handovers.insert(block, handover);
@@ -283,6 +304,9 @@ impl HandoverTracker {
     pub(crate) fn record_unfinished(&mut self, now: Micros) {
         for handover in self.handovers.values() {
             self.completed.record_wait(handover.start_us, now, false);
+            if handover.is_at_border {
+                (self.completed_at_borders).record_wait(handover.start_us, now, false);
+            }
         }
     }
 }

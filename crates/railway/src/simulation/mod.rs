@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use vumara_layout::{BlockId, SegmentId};
+use vumara_layout::{AreaId, BlockId, SegmentId};
 
 use crate::occupancy::Occupancy;
 use crate::route::{Circuit, Step};
@@ -51,7 +51,7 @@ impl Railway {
                 maximum: MAX_MOTION_SPEEDUP,
             });
         }
-        let mut occupancy = Occupancy::new(&region.blocks);
+        let mut occupancy = Occupancy::new(&region.blocks, plan.area_count);
         let place_train = |index: u32| {
             let specification = plan.trains[index as usize];
             let start = (
@@ -98,10 +98,22 @@ impl Railway {
 
     /// Restarts [`Statistics::distance_m`] and the counts of junctions and borders at 0.
     pub fn reset_odometers(&mut self) {
+        self.occupancy.area_distances_m.fill(0);
         for train in &mut self.trains {
             train.distance_m = 0.0;
             (train.junction_entry_count, train.border_crossing_count) = (0, 0);
         }
+    }
+
+    /// Returns the total length of the blocks of `area` that trains have entered since
+    /// [`Self::reset_odometers`].
+    pub fn get_area_distance_m(&self, area: AreaId) -> u64 {
+        (self.occupancy.area_distances_m.get(area.index()).copied()).unwrap_or(0)
+    }
+
+    /// Returns the plan of the whole railway.
+    pub fn get_plan(&self) -> &Arc<Plan> {
+        &self.plan
     }
 
     /// Whether any part of a train is in `block`.

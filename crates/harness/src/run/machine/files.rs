@@ -2,32 +2,61 @@
 
 use std::fs;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::Path;
+use std::path::{Component, Path};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use toml::{Table, Value};
 use vumara_config::{ClusterConfig, ClusterDirectory, Visibility, read_toml};
-use vumara_protocol::{DeviceRoster, REPLICA_COUNT, ReplicaId};
+use vumara_protocol::{REPLICA_COUNT, ReplicaId};
 use vumara_server::ReplicaConfig;
 
+use crate::deployment::{DeployedArea, Deployment};
 use crate::run::disk::copy_directory;
-use crate::scenario::{SENSORS_PER_TRAIN, Scenario};
+use crate::scenario::SENSORS_PER_TRAIN;
 
 const GATEWAY_TRAIN_SET_COUNT: u32 = 16;
 const GATEWAY_SENSOR_SET_COUNT: u32 = 48;
 
-/// Copies what the machine of `local`, or a load machine, needs. The layout and the genesis may be
-/// missing in the replicas' directories of `source`.
+fn copy_files(source: &Path, destination: &Path) -> Result<u64> {
+    copy_directory(source, destination).with_context(|| format!("cannot copy {}", source.display()))
+}
+
+/// Returns the 7 hosts of `area`, or none if `hosts` has none.
+pub fn get_area_hosts<'a>(hosts: &'a [String], area: &DeployedArea) -> &'a [String] {
+    (hosts.chunks(REPLICA_COUNT).nth(area.index as usize)).unwrap_or_default()
+}
+
+/// Copies what a load machine needs of every area.
+pub fn copy_deployment(source: &Deployment, destination: &Path, hosts: &[String]) -> Result<()> {
+    if source.is_network() {
+        copy_files(&source.directory, destination)?;
+    }
+    for area in &source.areas {
+        let relative_path = (area.directory.0.strip_prefix(&source.directory).ok())
+            .filter(|it| it.components().all(|it| matches!(it, Component::Normal(_))))
+            .with_context(|| {
+                let [inner, outer] = [&area.directory.0, &source.directory].map(|it| it.display());
+                format!("{inner} must be within {outer}")
+            })?;
+        let directory = ClusterDirectory(destination.join(relative_path));
+        copy_cluster(
+            &area.directory,
+            &directory,
+            get_area_hosts(hosts, area),
+            None,
+        )?;
+    }
+    Ok(())
+}
+
+/// Copies what the machine of `local`, or a load machine, needs of one area. The layout and the
+/// genesis may be missing in the replicas' directories of `source`.
 pub fn copy_cluster(
     source: &ClusterDirectory,
     destination: &ClusterDirectory,
     hosts: &[String],
     local: Option<ReplicaId>,
 ) -> Result<ClusterConfig> {
-    let copy_files = |source: &Path, destination: &Path| {
-        copy_directory(source, destination)
-            .with_context(|| format!("cannot copy {}", source.display()))
-    };
     let cluster_text = replace_hosts(&source.get_cluster_file(), hosts)?;
     copy_files(&source.0, &destination.0)?;
     fs::write(destination.get_cluster_file(), &cluster_text)?;
@@ -57,12 +86,6 @@ pub fn copy_cluster(
 
 /// Edits the file as plain TOML, so that it keeps the format of the release that wrote it.
 fn replace_hosts(cluster_file: &Path, hosts: &[String]) -> Result<String> {
-    ensure!(
-        hosts.is_empty() || hosts.len() == REPLICA_COUNT,
-        "--hosts has {} entries, and must have {REPLICA_COUNT}",
-        hosts.len()
-    );
-    ClusterConfig::load(cluster_file)?;
     let mut table: Table = read_toml(cluster_file, Visibility::Public)?;
     let entries = table.get_mut("replicas").and_then(Value::as_array_mut);
     for (entry, host) in entries.into_iter().flatten().zip(hosts) {
@@ -88,18 +111,20 @@ pub struct Overrides {
     pub is_gateway: bool,
 }
 
-/// Writes the scenario with `overrides`, and with a train count that suits `roster` if it has none.
+/// Writes the scenario with `overrides`, and with a train count that suits `deployment` if it has none.
 pub fn copy_scenario(
     source: &Path,
     destination: &Path,
-    roster: &DeviceRoster,
+    deployment: &Deployment,
     overrides: Overrides,
 ) -> Result<()> {
-    // Errors then name the user's file.
-    Scenario::load_for_cluster(source)?;
+    let (roster, sensor_count) = (
+        deployment.areas[0].config.roster,
+        deployment.count_sensors(),
+    );
     let mut table: Table = read_toml(source, Visibility::Public)?;
     table.extend(overrides.seed.map(|seed| ("seed".to_owned(), seed.into())));
-    let default_count = (roster.train_count).min(roster.sensor_count.div_ceil(SENSORS_PER_TRAIN));
+    let default_count = (roster.train_count).min(sensor_count.div_ceil(SENSORS_PER_TRAIN));
     let train_count = get_table(&mut table, "railway")?
         .entry("train_count")
         .or_insert(default_count.into());
@@ -112,10 +137,7 @@ pub fn copy_scenario(
             ),
             (
                 "sensors_per_connection".to_owned(),
-                roster
-                    .sensor_count
-                    .div_ceil(GATEWAY_SENSOR_SET_COUNT)
-                    .into(),
+                sensor_count.div_ceil(GATEWAY_SENSOR_SET_COUNT).into(),
             ),
         ]);
     }

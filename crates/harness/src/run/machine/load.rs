@@ -12,17 +12,18 @@ use vumara_launcher::{ChildProcess, Interrupt};
 use vumara_load::Share;
 use vumara_railway::Plan;
 
-use crate::check::check_directory;
+use crate::check::check_histories;
+use crate::deployment::Deployment;
 use crate::load::{ShareResult, build_header, read_share};
-use crate::report::outage::{ScheduleClock, find_outages};
+use crate::report::outage::ScheduleClock;
 use crate::report::{DEADLINE_MISSED_EXIT_CODE, OutputFile, Report};
-use crate::run::cluster::TestCluster;
 use crate::scenario::Scenario;
 
 pub struct LoadMachine<'a> {
     pub scenario: &'a Scenario,
     pub scenario_file: &'a Path,
-    pub cluster: &'a TestCluster,
+    pub deployment: &'a Deployment,
+    pub history_directory: &'a Path,
     pub harness: &'a Path,
     /// Only that release's checker reads its history.
     pub is_other_release: bool,
@@ -38,11 +39,11 @@ struct OtherReport {
 
 impl LoadMachine<'_> {
     pub fn run(&self, start_unix_s: u32, report_file: Option<OutputFile>) -> Result<ExitCode> {
-        let (history_directory, cluster) = (self.get_path("history"), self.cluster);
+        let (history_directory, scenario) = (self.history_directory, self.scenario);
         let mut command = Command::new(self.harness);
         command.arg("load").arg(self.scenario_file);
-        command.arg("--cluster").arg(&cluster.directory.0);
-        command.arg("--history-directory").arg(&history_directory);
+        command.arg("--cluster").arg(&self.deployment.directory);
+        command.arg("--history-directory").arg(history_directory);
         command.arg(format!("--share-index={}", self.share.index));
         command.arg(format!("--share-count={}", self.share.count));
         command.arg(format!("--start-unix-s={start_unix_s}"));
@@ -52,10 +53,13 @@ impl LoadMachine<'_> {
             load,
             format_version,
             ..
-        } = read_share(&history_directory, self.share.index)?;
-        let device_count = cluster.config.roster.sensor_count + self.scenario.railway.train_count;
+        } = read_share(history_directory, self.share.index)?;
         let clock = ScheduleClock::new(load.start_us);
-        let outages = find_outages(self.scenario, &cluster.occurrences, device_count, &clock);
+        let mut outages =
+            Vec::from_iter(self.deployment.areas.iter().flat_map(|area| {
+                area.find_outages(scenario, &area.expand_faults(scenario), &clock)
+            }));
+        outages.sort_by_key(|outage| outage.start_us);
         let mut report = Report::new(&load, &outages);
         if self.is_other_release {
             self.check_with_other_release(&mut report)?;
@@ -66,8 +70,11 @@ impl LoadMachine<'_> {
                 outages,
                 load: &load,
             }
-            .save(&history_directory)?;
+            .save(history_directory)?;
             self.check_share(&mut report)?;
+        }
+        if scenario.faults.iter().any(|fault| fault.isolate_devices) {
+            println!("partitions: {} bytes dropped", load.dropped_byte_count);
         }
         print_timeline(&report);
         report.publish(report_file)
@@ -96,9 +103,17 @@ impl LoadMachine<'_> {
         }
     }
 
-    /// A share's trains use only its own blocks, so its history can be checked alone.
+    /// A share's trains use only its own blocks, so one cluster's history can be checked alone. In a
+    /// network every share has dispatchers, whose answers show the commands of the others.
     fn check_share(&self, report: &mut Report) -> Result<()> {
-        let (directory, config) = (self.get_path("history"), &self.cluster.config);
+        let (directory, config) = (self.history_directory, &self.deployment.areas[0].config);
+        if self.share.count == 1 {
+            return check_histories(directory, report, None, self.interrupt);
+        } else if self.deployment.is_network() {
+            (report.warnings)
+                .push("the history is unchecked: collect all shares, and run `check`".into());
+            return Ok(());
+        }
         let mut header = build_header(self.scenario, config, config.load_layout()?, true);
         let plan = Plan::new(
             config.load_layout()?,
@@ -124,17 +139,14 @@ impl LoadMachine<'_> {
                 .push(end - config.roster.dispatcher_count..end);
         }
         match self.share.index {
-            0 => header.overwrite(&directory)?,
-            _ => header.save(&directory)?,
+            0 => header.overwrite(directory)?,
+            _ => header.save(directory)?,
         }
-        report.add_check(check_directory(&directory, report, None, self.interrupt)?);
-        if self.share.count > 1 {
-            report.warnings.push(format!(
-                "this covers only share_index={} of share_count={}",
-                self.share.index, self.share.count
-            ));
-        }
-        Ok(())
+        report.warnings.push(format!(
+            "this covers only share_index={} of share_count={}",
+            self.share.index, self.share.count
+        ));
+        check_histories(directory, report, None, self.interrupt)
     }
 
     fn check_with_other_release(&self, report: &mut Report) -> Result<()> {
@@ -149,7 +161,7 @@ impl LoadMachine<'_> {
         let mut command = Command::new(self.harness);
         command
             .arg("check")
-            .arg(self.get_path("history"))
+            .arg(self.history_directory)
             .arg("--report")
             .arg(&path);
         self.run_command(command)?;

@@ -16,8 +16,9 @@ use vumara_launcher::Interrupt;
 use vumara_load::Share;
 use vumara_protocol::{REPLICA_COUNT, ReplicaId};
 
-use super::cluster::{Binaries, TestCluster};
+use super::cluster::{Binaries, DEPLOYMENT_DIRECTORY, TestCluster};
 use super::work_directory::create_work_directory;
+use crate::deployment::Deployment;
 use crate::report::OutputFile;
 use crate::scenario::{FaultKind, Scenario};
 
@@ -28,10 +29,10 @@ pub struct MachineArguments {
     /// An unused directory of `vumara init`, equal on all machines. It is copied, not changed
     #[arg(long, value_name = "DIRECTORY")]
     cluster: PathBuf,
-    /// The 7 replicas' hosts, which replace those in the cluster file. The ports stay
+    /// The 7 replicas' hosts of one area after another, which replace those in the cluster files. The ports stay
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     hosts: Vec<String>,
-    /// This machine: 0 to 6 run a replica, and the following ones a share of the load
+    /// This machine: the first 7 per area run a replica, and the following ones a share of the load
     #[arg(long)]
     index: usize,
     /// The number of machines that drive the railway
@@ -52,6 +53,10 @@ pub struct MachineArguments {
     /// On a load machine, write the report as JSON
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
+    /// On a load machine, record here [default: in the run's directory]. Collect the files of all
+    /// shares in one directory, and run `check` on it
+    #[arg(long, value_name = "DIRECTORY")]
+    history_directory: Option<PathBuf>,
     /// Create the run's directory here [default: the temporary directory, if it is on a disk]
     #[arg(long, value_name = "DIRECTORY")]
     work_directory: Option<PathBuf>,
@@ -67,9 +72,16 @@ pub fn run_machine(arguments: MachineArguments) -> Result<ExitCode> {
         start_unix_s,
         ..
     } = arguments;
+    let source = Deployment::open(&arguments.cluster, &Scenario::load(&arguments.scenario)?)?;
+    let (hosts, replica_count) = (&arguments.hosts, source.areas.len() * REPLICA_COUNT);
     ensure!(
-        index.saturating_sub(REPLICA_COUNT) < share_count,
-        "index={index} must be less than {REPLICA_COUNT} + share_count={share_count}, and share_count at least 1"
+        index.saturating_sub(replica_count) < share_count,
+        "index={index} must be less than {replica_count} + share_count={share_count}, and share_count at least 1"
+    );
+    ensure!(
+        hosts.is_empty() || hosts.len() == replica_count,
+        "--hosts has {} entries, and must have {replica_count}",
+        hosts.len()
     );
     let interrupt = Interrupt::install()?;
     let binaries = Binaries::find(None, arguments.harness.clone())?;
@@ -78,65 +90,61 @@ pub fn run_machine(arguments: MachineArguments) -> Result<ExitCode> {
         work_directory.disable_cleanup(true);
         eprintln!("keeping {}", work_directory.path().display());
     }
-    let replica = ReplicaId::all().nth(index);
-    let directory = ClusterDirectory(work_directory.path().join("cluster"));
-    let config = files::copy_cluster(
-        &ClusterDirectory(arguments.cluster),
-        &directory,
-        &arguments.hosts,
-        replica,
-    )?;
     let scenario_file = work_directory.path().join("scenario.toml");
     let overrides = files::Overrides {
         seed: arguments.seed,
         is_gateway: arguments.gateway,
     };
-    files::copy_scenario(
-        &arguments.scenario,
-        &scenario_file,
-        &config.roster,
-        overrides,
-    )?;
-    let scenario = Scenario::load_for_cluster(&scenario_file)?;
+    files::copy_scenario(&arguments.scenario, &scenario_file, &source, overrides)?;
+    let scenario = Scenario::load(&scenario_file)?;
     check_scenario(&scenario)?;
-    let cluster = TestCluster::open(&scenario, directory, config);
-    match replica {
-        Some(replica) => replica::run_replica(
+    let directory = ClusterDirectory(work_directory.path().join(DEPLOYMENT_DIRECTORY));
+    if let Some(area) = source.areas.get(index / REPLICA_COUNT) {
+        let replica = (ReplicaId::all().nth(index % REPLICA_COUNT)).expect("it is below the count");
+        let hosts = files::get_area_hosts(hosts, area);
+        let config = files::copy_cluster(&area.directory, &directory, hosts, Some(replica))?;
+        let cluster = TestCluster::open_area(&scenario, area.index, directory, config);
+        return replica::run_replica(
             &scenario,
             cluster,
             replica,
             &binaries,
             start_unix_s,
             &interrupt,
-        ),
-        None => load::LoadMachine {
-            scenario: &scenario,
-            scenario_file: &scenario_file,
-            cluster: &cluster,
-            harness: &binaries.harness,
-            is_other_release: arguments.harness.is_some(),
-            share: Share {
-                index: index - REPLICA_COUNT,
-                count: share_count,
-            },
-            interrupt: &interrupt,
-        }
-        .run(
-            start_unix_s,
-            arguments.report.map(OutputFile::create).transpose()?,
-        ),
+        );
     }
+    files::copy_deployment(&source, &directory.0, hosts)?;
+    load::LoadMachine {
+        scenario: &scenario,
+        scenario_file: &scenario_file,
+        deployment: &Deployment::open(&directory.0, &scenario)?,
+        history_directory: &(arguments.history_directory)
+            .unwrap_or_else(|| work_directory.path().join("history")),
+        harness: &binaries.harness,
+        is_other_release: arguments.harness.is_some(),
+        share: Share {
+            index: index - replica_count,
+            count: share_count,
+        },
+        interrupt: &interrupt,
+    }
+    .run(
+        start_unix_s,
+        arguments.report.map(OutputFile::create).transpose()?,
+    )
 }
 
 /// Refuses what only the single-machine harness can emulate, rather than ignoring it.
 fn check_scenario(scenario: &Scenario) -> Result<()> {
     use FaultKind::{DuplicateIdentity, FaultyDevices, Partition, RollbackDisk};
     for (index, fault) in scenario.faults.iter().enumerate() {
+        // The load generator emulates a partition that separates no two replicas.
+        let separates_replicas = fault.kind == Partition
+            && (fault.replicas.len() < REPLICA_COUNT || fault.random_replica_count.is_some());
         ensure!(
-            !matches!(
-                fault.kind,
-                Partition | DuplicateIdentity | FaultyDevices | RollbackDisk
-            ) && !fault.kind.is_change(),
+            !separates_replicas
+                && !matches!(fault.kind, DuplicateIdentity | FaultyDevices | RollbackDisk)
+                && !fault.kind.is_change(),
             "faults[{index}] (kind={}) is not available on separate machines",
             fault.kind
         );

@@ -12,7 +12,7 @@ use vumara_protocol::ReplicaId;
 
 use crate::run::cluster::{Binaries, TestCluster};
 use crate::run::injector::Injector;
-use crate::scenario::Scenario;
+use crate::scenario::{FaultKind, Scenario};
 
 const POLL_INTERVAL_S: f64 = 0.02;
 const STATUS_TIMEOUT: Duration = Duration::from_millis(250);
@@ -144,7 +144,9 @@ pub fn run_replica(
     let mut effects = vec![None; scenario.faults.len()];
     let mut exit_code = ExitCode::SUCCESS;
     for (occurrence, count) in cluster.occurrences.iter().zip(injector.finish(&cluster)) {
-        if occurrence.replicas.contains(replica) {
+        // A partition acts on the load machines.
+        let kind = scenario.faults[occurrence.fault_index].kind;
+        if occurrence.replicas.contains(replica) && kind != FaultKind::Partition {
             *effects[occurrence.fault_index].get_or_insert(0) += count;
             if count == 0 {
                 let fault = &scenario.faults[occurrence.fault_index];
