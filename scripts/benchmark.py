@@ -8,6 +8,8 @@ NAME
   slow_disks, distant   four_sites with 20 ms per sync, or with a 150 ms round trip
   stop_all              four_sites, and all trains are stopped as each fault begins
   junction              200 saturated junctions in real time; use --duration-s 120
+  junction_border       the same, with a border before each junction
+  junction_split        the same, with a border on either side of each junction
   idle, disk            a 1x cluster without devices, or at 1x direct, with its disk writes
   32x                   that load, on 64 connection sets
   one_core_22x          four sites and one core per replica; the devices of 10x send at 22x
@@ -24,6 +26,7 @@ FAULT
 
 Figures
   wait, handover, stop  median/longest in ms, and in brackets the number of events
+  border                the same for the handovers of track beyond a border
   km                    the trains' distance, and its share of an earlier case without the fault
   cores, us, MiB        of the costliest replica: cores, CPU time per input, and peak memory.
                         Replicas 0 and 1 count only in the second MiB.
@@ -105,7 +108,12 @@ def format_interval_waits(case: Case, report: dict[str, Any]) -> list[str]:
 def format_reactions(report: dict[str, Any]) -> list[str]:
     """Earlier releases report none of these figures."""
     fields = []
-    for name, key in [("handover", "handovers"), ("stop", "stops"), ("stop_all", "stop_all")]:
+    for name, key in [
+        ("handover", "handovers"),
+        ("border", "border_handovers"),
+        ("stop", "stops"),
+        ("stop_all", "stop_all"),
+    ]:
         waits = report.get(key)
         if waits and waits["offered"]:
             missed_count = waits["offered"] - waits["answered"]
@@ -212,10 +220,16 @@ def summarize_report(
         fields = [*format_run(report), *format_overload(report)]
     elif case.name.startswith("ramp_"):
         fields = format_ramp(case, report)
-    elif case.name == "junction":
+    elif case.is_junction():
         entry_count = report["railway"]["junction_entry_count"]
         rate = entry_count / JUNCTION_COUNT / report["duration_s"] * 3600
-        fields = [f"trains_per_hour={rate:.1f}", *format_reactions(report), *format_radio(report)]
+        wait = f"wait={report['requests']['p50_ms']:.1f}/{get_wait_ms(report):.0f}"
+        fields = [
+            f"trains_per_hour={rate:.1f}",
+            wait,
+            *format_reactions(report),
+            *format_radio(report),
+        ]
     else:
         fields = [
             f"wait={report['requests']['p50_ms']:.1f}/{get_wait_ms(report):.0f}",
@@ -260,7 +274,9 @@ def run_cases(arguments: argparse.Namespace, directory: Path) -> None:
             print(text, *fields, *[f"INVALID(exit={exit_status})"] * bool(exit_status), flush=True)
             continue
         scenario_file, report_file = directory / f"{text}.toml", directory / f"{text}.json"
-        scenario = format_scenario(case, arguments.seed, arguments.motion_speedup, directory)
+        scenario = format_scenario(
+            case, arguments.seed, arguments.motion_speedup, directory, binary
+        )
         scenario_file.write_text(f"{scenario}{arguments.append}\n")
         command = [arguments.harness, "run", scenario_file, "--report", report_file]
         command += ["--vumara", binary]

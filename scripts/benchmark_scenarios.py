@@ -2,6 +2,9 @@
 
 import itertools
 import json
+import math
+import subprocess
+import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -33,6 +36,9 @@ JUNCTION_LENGTH_M = 100
 BERTH_LENGTH_M = 400
 BERTHS_PER_LOOP = 12
 TRAINS_PER_LOOP = 6
+LOOP_RADIUS_M = 800
+# By case: the indexes of each loop's berths that are in the area of the junctions.
+JUNCTION_AREA_BERTHS = {"junction_border": range(BERTHS_PER_LOOP // 2), "junction_split": range(0)}
 
 
 @dataclass(frozen=True)
@@ -49,6 +55,9 @@ class Case:
         if name.startswith("overload_"):
             duration_s += BEFORE_OVERLOAD_S + AFTER_OVERLOAD_S
         return cls(name, FAULT_SEQUENCES.get(fault, fault), duration_s)
+
+    def is_junction(self) -> bool:
+        return self.name == "junction" or self.name in JUNCTION_AREA_BERTHS
 
     def get_load_factor(self) -> int:
         return int(self.name.rpartition("_")[2].removesuffix("x")) if self.name[-1] == "x" else 1
@@ -110,7 +119,9 @@ def build_junction_layout() -> object:
         for loop in (2 * junction, 2 * junction + 1):
             names = [f"{loop}/{index}" for index in range(BERTHS_PER_LOOP + 1)]
             for index, name in enumerate(names):
-                boundaries.append({"name": name, "x_m": BERTH_LENGTH_M * index, "y_m": 20 * loop})
+                angle = math.tau * index / len(names)
+                x_m, y_m = LOOP_RADIUS_M * math.cos(angle), LOOP_RADIUS_M * math.sin(angle)
+                boundaries.append({"name": name, "x_m": x_m, "y_m": y_m + 3 * LOOP_RADIUS_M * loop})
             for link in itertools.pairwise(names):
                 blocks.append({"name": link[0], "length_m": BERTH_LENGTH_M, "links": [link]})
             crossing_links.append([names[-1], names[0]])
@@ -121,23 +132,40 @@ def build_junction_layout() -> object:
     return {"format": "vumara-layout", "version": 1, **contents}
 
 
-def format_junction(directory: Path) -> str:
-    layout_file = directory.resolve() / "junction-layout.json"
-    layout_file.write_text(json.dumps(build_junction_layout()))
+def divide_junctions(layout_file: Path, berth_indexes: range, binary: Path) -> Path:
+    """Returns a partition whose second area has the junctions and those berths of each loop."""
+    berths = [f"{loop}/{index}" for loop in range(2 * JUNCTION_COUNT) for index in berth_indexes]
+    assignment_file = layout_file.with_suffix(".toml")
+    assignment_file.write_text(
+        '[[areas]]\nname = "approaches"\nblocks = ["*"]\n'
+        f'[[areas]]\nname = "junctions"\nblocks = {json.dumps(["junction *", *berths])}\n'
+    )
+    directory = Path(tempfile.mkdtemp(dir=layout_file.parent))
+    command = [binary, "layout", "partition", layout_file, "--assignment", assignment_file]
+    subprocess.run([*map(str, command), "--output", directory], check=True, capture_output=True)
+    return directory
+
+
+def format_junction(case: Case, directory: Path, binary: Path) -> str:
+    layout_path, area_count = directory.resolve() / "junction-layout.json", 1
+    layout_path.write_text(json.dumps(build_junction_layout()))
+    if case.name in JUNCTION_AREA_BERTHS:
+        layout_path = divide_junctions(layout_path, JUNCTION_AREA_BERTHS[case.name], binary)
+        area_count = 2
     return (
-        f'[railway]\nlayout = "{layout_file}"\n'
+        f'[railway]\nlayout = "{layout_path}"\narea_count = {area_count}\n'
         f"train_count = {2 * JUNCTION_COUNT * TRAINS_PER_LOOP}\n"
         f"{FOUR_SITES}[load]\nstop_interval_ms = 0\n"
     )
 
 
-def format_load(case: Case, directory: Path) -> str:
+def format_load(case: Case, directory: Path, binary: Path) -> str:
     if case.name in NETWORKS:
         return NETWORKS[case.name]
     if case.name == "stop_all":
         return format_stop_all(case)
-    if case.name == "junction":
-        return format_junction(directory)
+    if case.is_junction():
+        return format_junction(case, directory, binary)
     if case.name.startswith(("one_core_", "overload_", "ramp_")):
         return format_one_core(case)
     return format_gateways(case.get_load_factor())
@@ -170,12 +198,17 @@ def format_faults(case: Case) -> str:
     return format_fault(case.fault, third_s, duration_s) if case.fault else ""
 
 
-def format_scenario(case: Case, seed: int, motion_speedup: float, directory: Path) -> str:
-    """Returns the scenario, and writes the files that it names into `directory`."""
-    railway_table, tables = "[railway]\n", format_load(case, directory)
+def format_scenario(
+    case: Case, seed: int, motion_speedup: float, directory: Path, binary: Path
+) -> str:
+    """Returns the scenario, and writes the files that it names into `directory`.
+
+    `binary` is the `vumara` that divides a layout.
+    """
+    railway_table, tables = "[railway]\n", format_load(case, directory, binary)
     return (
         f"seed = {seed}\nduration_s = {case.duration_s}\ndrain_s = 10\n"
         f"startup_timeout_s = {30 + case.get_load_factor()}\n"
-        f"{railway_table}motion_speedup = {1 if case.name == 'junction' else motion_speedup}\n"
+        f"{railway_table}motion_speedup = {1 if case.is_junction() else motion_speedup}\n"
         f"{tables.removeprefix(railway_table)}{format_faults(case)}"
     )
