@@ -121,7 +121,8 @@ fn permission_must_be_connected_across_the_border() {
 
 #[test]
 fn restrictions_of_the_newest_reply_apply() {
-    let cases: [(fn(&mut TrainReply), &str); 7] = [
+    type Edit = fn(&mut TrainReply);
+    let cases: [(Edit, &str); 7] = [
         (|it| it.authority.truncate(1), "does not list"),
         (|it| it.authority.clear(), "has not answered"),
         (
