@@ -4,18 +4,18 @@ Chromium is taken from the environment variable CHROMIUM, or else from PATH.
 """
 
 import os
-import re
 import shutil
 
 import pytest
 from dashboard_support import (
     LAYOUT,
     PARAMETERS,
-    RECORD_TEXTS,
+    open_page,
+    read_url,
     run_observer,
 )
-from local_cluster import TIMEOUT_S, LocalCluster, reserve_ports
-from playwright.sync_api import expect, sync_playwright
+from local_cluster import LocalCluster, reserve_ports
+from playwright.sync_api import sync_playwright
 
 
 @pytest.fixture(scope="module")
@@ -42,8 +42,13 @@ def parameters():
 
 
 @pytest.fixture
-def cluster(tmp_path, layout, parameters):
-    with LocalCluster(tmp_path, layout, parameters) as cluster:
+def liars():
+    return ()
+
+
+@pytest.fixture
+def cluster(tmp_path, layout, parameters, liars):
+    with LocalCluster(tmp_path, layout, parameters, liars) as cluster:
         yield cluster
 
 
@@ -57,20 +62,5 @@ def observer(cluster):
 
 @pytest.fixture
 def page(browser, observer):
-    """The live dashboard. It must raise no error and request nothing from another origin."""
-    url = observer.stdout.readline().removeprefix("Dashboard: ").strip()
-    page = browser.new_page(viewport={"width": 1400, "height": 800})
-    page.set_default_timeout(TIMEOUT_S * 1000)
-    errors, urls, messages = [], [], []
-    page.on("pageerror", lambda error: errors.append(error))
-    page.on("request", lambda request: urls.append(request.url))
-    page.on("console", lambda message: messages.append(message.text))
-    page.add_init_script(RECORD_TEXTS)
-    page.goto(url)
-    expect(page.locator("#age")).to_contain_text("Live")
-    yield page
-    # `page.close()` waits without a timeout for a page that a change may be reloading.
-    page.context.close()
-    assert errors == []
-    assert all(requested.startswith(url) for requested in urls)
-    assert [text for text in messages if re.search("Security Policy|Trusted", text)] == []
+    with open_page(browser, read_url(observer)) as page:
+        yield page

@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import json
+import re
 import subprocess
 import time
 
@@ -74,15 +75,56 @@ expect.set_options(timeout=TIMEOUT_S * 1000)
 
 
 @contextlib.contextmanager
-def run_observer(cluster, address):
-    command = [build_programs()["vumara"], "observer", f"--listen={address}", "--cluster=."]
-    with subprocess.Popen(
-        command, cwd=cluster.directory, stdout=subprocess.PIPE, text=True
-    ) as process:
+def run_process(directory, *arguments):
+    command = [build_programs()["vumara"], *arguments]
+    with subprocess.Popen(command, cwd=directory, stdout=subprocess.PIPE, text=True) as process:
         try:
             yield process
         finally:
             process.kill()
+
+
+def run_observer(cluster, address):
+    return run_process(cluster.directory, "observer", f"--listen={address}", "--cluster=.")
+
+
+def read_url(process):
+    return process.stdout.readline().removeprefix("Dashboard: ").strip()
+
+
+@contextlib.contextmanager
+def run_control_room(directory, addresses):
+    """Yields its URL. `addresses` has each area's observer, by the area's name."""
+    arguments = ["control-room", "--network=.", "--listen=127.0.0.1:0"]
+    arguments += [f"--observer={name}={address}" for name, address in addresses.items()]
+    with run_process(directory, *arguments) as process:
+        yield read_url(process)
+
+
+@contextlib.contextmanager
+def open_page(browser, url):
+    """The live dashboard. It must raise no error and request nothing from another origin."""
+    page = browser.new_page(viewport={"width": 1400, "height": 800})
+    page.set_default_timeout(TIMEOUT_S * 1000)
+    errors, urls, messages = [], [], []
+    page.on("pageerror", lambda error: errors.append(error))
+    page.on("request", lambda request: urls.append(request.url))
+    page.on("console", lambda message: messages.append(message.text))
+    page.add_init_script(RECORD_TEXTS)
+    try:
+        page.goto(url)
+        expect(page.locator("#age")).to_contain_text("Live")
+        yield page
+    finally:
+        # `page.close()` waits without a timeout for a page that a change may be reloading.
+        page.context.close()
+    assert errors == []
+    assert all(requested.startswith(url) for requested in urls)
+    assert [
+        text
+        for text in messages
+        if re.search("Security Policy|Trusted|TypeError: (?!Failed)", text)
+    ] == []
 
 
 def create_deadlock(client):

@@ -4,7 +4,9 @@ import re
 import signal
 import socket
 
+import pytest
 from dashboard_support import (
+    create_deadlock,
     fetch_api,
     wait_until,
 )
@@ -34,6 +36,19 @@ def test_shows_killed_replicas_and_becomes_stale_without_a_quorum(cluster, page)
     cluster.kill_replicas()
     cluster.start_replicas()
     expect(banner).to_be_hidden()
+
+
+@pytest.mark.parametrize("liars", [(2, 5)])
+def test_marks_lying_replicas_and_shows_the_true_state(cluster, page):
+    with cluster.connect_client() as client:
+        create_deadlock(client)
+    expect(page.locator("#cycles")).to_contain_text("Trains 1 → 2 → 1")
+    rows = page.locator("#replicas tr")
+    expect(rows.filter(has=page.locator("td.warning:last-child"))).to_have_text(
+        [re.compile("^2"), re.compile("^5")]
+    )
+    expect(page.locator("#margin")).to_have_text("Fault margin 0 of 2")
+    expect(page.locator("#stale-banner")).to_be_hidden()
 
 
 def test_shows_device_ports_that_the_observer_cannot_reach(cluster, request):

@@ -1,9 +1,7 @@
 """The dashboard's lists and banners."""
 
 import re
-import shutil
 import signal
-import subprocess
 import time
 
 import pytest
@@ -21,7 +19,7 @@ from dashboard_support import (
     wait_until,
     with_long_lifetimes,
 )
-from local_cluster import TIMEOUT_S, build_programs
+from local_cluster import TIMEOUT_S
 from playwright.sync_api import expect
 
 from vumara import SensorState, commands
@@ -191,31 +189,3 @@ def test_a_small_screen_shows_unprotected_closures_and_the_end_of_a_chain(cluste
     expect(page.locator("#selection").get_by_text("H3-4 is closed by").first).to_be_in_viewport(
         ratio=1
     )
-
-
-def test_shows_a_recovery_s_stop_and_its_serial(cluster, request):
-    def run_recover(*arguments):
-        subprocess.run(
-            [build_programs()["vumara"], "recover", *arguments], cwd=cluster.directory, check=True
-        )
-
-    with cluster.connect_client() as client:
-        impose_restrictions(client, [commands.SpeedLimit((0,), 40)])
-    cluster.kill_replicas()
-    configs = [f"--config=replica-{index}/replica.toml" for index in range(7)]
-    for index, config in enumerate(configs):
-        run_recover("collect", config, f"--output=evidence-{index}")
-    run_recover(
-        "--cluster=cluster.toml", "--output=epoch-1", *(f"evidence-{index}" for index in range(7))
-    )
-    for index, config in enumerate(configs):
-        run_recover("install", config, f"epoch-1/replica-{index}")
-    for name in ("genesis.snapshot", "cluster.toml"):
-        shutil.copy(cluster.directory / "epoch-1" / name, cluster.directory)
-    cluster.start_replicas()
-    page = request.getfixturevalue("page")
-    expect(page.locator("#restrictions")).to_contain_text(
-        "Stop of all trains#4294967295 · recovery"
-    )
-    page.locator("#restrictions").get_by_role("button", name="#4294967295").click()
-    expect(page.locator("#selection")).to_contain_text("Serial: 1.1")

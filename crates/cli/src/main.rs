@@ -10,6 +10,7 @@ mod arguments;
 mod audit;
 mod change;
 mod console;
+mod control_room;
 mod dev;
 mod dispatch;
 mod init;
@@ -49,6 +50,8 @@ enum Command {
     Recover(recover::Arguments),
     /// Follow the cluster, keep the audit log and serve the dashboard
     Observer(observer::Arguments),
+    /// Serve one dashboard for all areas of a network, from their observers
+    ControlRoom(control_room::Arguments),
     /// Verify and query an audit log or a certificate, offline
     #[command(subcommand)]
     Audit(audit::Arguments),
@@ -81,6 +84,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Status(arguments) => status::run(arguments),
         Command::Recover(arguments) => recover::run(arguments),
         Command::Observer(arguments) => observer::run(arguments),
+        Command::ControlRoom(arguments) => control_room::run(arguments),
         Command::Audit(arguments) => audit::run(arguments),
         Command::Dispatch(arguments) => return dispatch::run(arguments),
         Command::Change(arguments) => return change::run(arguments),

@@ -48,6 +48,49 @@ impl LogArguments {
     }
 }
 
+/// The arguments that `observer` and `control-room` share.
+#[derive(clap::Args)]
+pub struct DashboardArguments {
+    /// The dashboard's address. It has no authentication: use a reverse proxy beyond loopback
+    #[arg(long, value_name = "IP:PORT", default_value_t = DEFAULT_ADDRESS)]
+    listen: SocketAddr,
+    /// A DNS name under which clients may reach the dashboard. Repeatable
+    #[arg(long, value_name = "NAME")]
+    pub allowed_host: Vec<String>,
+    /// Log one JSON object per line. RUST_LOG sets the level
+    #[arg(long)]
+    log_json: bool,
+}
+
+impl DashboardArguments {
+    pub fn install_logger(&self) -> vumara_service::LogGuard {
+        install_logger(match self.log_json {
+            true => LogFormat::Json,
+            false => LogFormat::Text,
+        })
+    }
+
+    pub fn bind_listener(&self) -> Result<TcpListener> {
+        let listener = TcpListener::bind(self.listen)
+            .with_context(|| format!("cannot listen on --listen={}", self.listen))?;
+        let address = listener.local_addr()?;
+        if !address.ip().is_loopback() {
+            tracing::warn!(%address, "the dashboard is reachable from other machines without authentication");
+        }
+        Ok(listener)
+    }
+
+    pub fn print_address(listener: &TcpListener) -> Result<()> {
+        // The audit log must not depend on standard output.
+        _ = writeln!(
+            io::stdout(),
+            "Dashboard: http://{}/",
+            listener.local_addr()?
+        );
+        Ok(())
+    }
+}
+
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -55,36 +98,21 @@ pub struct Arguments {
     /// The observer's key file [default: observer.key beside the cluster file]
     #[arg(long, value_name = "FILE")]
     keys: Option<PathBuf>,
-    /// The dashboard's address. It has no authentication: use a reverse proxy beyond loopback
-    #[arg(long, value_name = "IP:PORT", default_value_t = DEFAULT_ADDRESS)]
-    listen: SocketAddr,
-    /// A DNS name under which browsers may reach the dashboard. Repeatable
-    #[arg(long, value_name = "NAME")]
-    allowed_host: Vec<String>,
+    #[command(flatten)]
+    dashboard: DashboardArguments,
     /// Raise an alarm at 75% of this size, and delete segments above it even before their age limit [default: no limit]
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..))]
     max_log_mib: Option<u32>,
     /// Delete segments that are older than this
     #[arg(long, value_name = "DAYS", default_value_t = 90, value_parser = clap::value_parser!(u32).range(1..))]
     max_log_age_days: u32,
-    /// Log one JSON object per line. RUST_LOG sets the level
-    #[arg(long)]
-    log_json: bool,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let _log_guard = install_logger(match arguments.log_json {
-        true => LogFormat::Json,
-        false => LogFormat::Text,
-    });
+    let _log_guard = arguments.dashboard.install_logger();
     let (config, log_directory) = arguments.log.resolve_log()?;
     let cluster = arguments.log.cluster;
-    let listener = TcpListener::bind(arguments.listen)
-        .with_context(|| format!("cannot listen on --listen={}", arguments.listen))?;
-    let address = listener.local_addr()?;
-    if !address.ip().is_loopback() {
-        tracing::warn!(%address, "the dashboard is reachable from other machines without authentication");
-    }
+    let listener = arguments.dashboard.bind_listener()?;
     let options = ObserverOptions {
         keys: load_keys(arguments.keys, &config)
             .context("an observer needs a key from `vumara keys issue --observer`")?,
@@ -98,11 +126,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
             max_age: Duration::from_secs(u64::from(arguments.max_log_age_days) * SECONDS_PER_DAY),
         },
         implementation: arguments.log.implementation,
-        allowed_hosts: arguments.allowed_host,
+        allowed_hosts: arguments.dashboard.allowed_host,
     };
     let shutdown = Shutdown::on_signals()?;
-    // The audit log must not depend on standard output.
-    _ = writeln!(io::stdout(), "Dashboard: http://{address}/");
+    DashboardArguments::print_address(&listener)?;
     let log_directory = &options.log_directory;
     let load_config = || add_stored_changes(&cluster.load_config()?, log_directory);
     follow_upgrades(log_directory, load_config, &shutdown, |stop| {

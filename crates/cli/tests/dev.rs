@@ -135,14 +135,15 @@ fn creates_a_network_and_resumes_it() {
         let output = collect_output(path, arguments, true);
         for expected in [
             &format!("{action} the network in vumara-data: 2 areas"),
-            "Dashboard of area-1: http://127.0.0.1:",
+            "Dashboard: http://127.0.0.1:",
             "14/14 up | 0 collisions",
             "0 collisions, 0 deadlocked trains",
             " crossings",
         ] {
             assert!(output.contains(expected), "{output}");
         }
-        assert!(!output.contains("The observer ended"), "{output}");
+        assert_eq!(output.matches("http://").count(), 1, "{output}");
+        assert!(!output.contains(" ended with "), "{output}");
     }
     assert!(collect_output(path, "--area-count 3", false).contains("area_count=2"));
 }

@@ -2,19 +2,19 @@
 
 /** Browsers limit the rate of changes to the history. */
 const WRITE_DELAY_MS = 350;
-const PARAMETERS = { trains: "train", blocks: "block", restrictions: "restriction", stations: "station" };
+const PARAMETERS = { trains: "train", blocks: "block", restrictions: "restriction", stations: "station", areas: "area" };
 
 let writeTimer = null;
 
-/** Blocks and stations are given by name, and the other kinds by number. */
+/** Blocks, stations and areas are given by name, and the other kinds by number. */
 function formatItem(layout, { kind, index }) {
   if (kind === "blocks") return layout.blockNames[index] ?? layout.retiredBlockNames.get(index);
-  return kind === "stations" ? layout.stations[index].name : index;
+  return kind in layout ? layout[kind][index].name : index;
 }
 
 /** Returns -1 if no item matches. A live block takes precedence over retired ones of the same name. */
 function parseItem(layout, kind, value) {
-  if (kind === "stations") return layout.stations.findIndex(({ name }) => name === value);
+  if (kind in layout) return layout[kind].findIndex(({ name }) => name === value);
   if (kind !== "blocks") return /^\d{1,15}$/.test(value) ? Number(value) : -1;
   const block = layout.blockNames.indexOf(value);
   return block >= 0 ? block : ([...layout.retiredBlockNames].findLast(([, name]) => name === value)?.[0] ?? -1);

@@ -85,6 +85,23 @@ export class Labeller {
     context.font = FONT;
   }
 
+  /** Draws `text` at the first free one of `points`, and prefers those where `isCovering` is false. A click on it selects `area`. */
+  drawAreaName(text, area, points, { size, fillColor, textColor }, isCovering) {
+    const { context } = this;
+    context.font = `bold ${FONT.replace(/^\d+/, size)}`;
+    const [width, height] = [context.measureText(text).width + size, size * 1.4];
+    const allocateLabel = ([x, y]) => this.#allocateLabel(createArea(x, y, width, height), "areas", area);
+    const point = points.find(([x, y]) => !isCovering({ x, y, width, height }) && allocateLabel([x, y])) ?? points.find(allocateLabel);
+    if (point) this.#drawFlag(text, ...point, createArea(...point, width, height), fillColor, textColor);
+  }
+
+  /** Draws `text` above or below the point. A click on it selects nothing. */
+  drawNote(text, x, y, color) {
+    const width = this.context.measureText(text).width + 8;
+    const area = [-56, 56, -72, 72].map((offset) => createArea(x, y + offset, width, FLAG_HEIGHT)).find((candidate) => this.#allocateLabel(candidate));
+    if (area) this.#drawFlag(text, x, y, area, BACKGROUND, color);
+  }
+
   /** Where labels would overlap, those of running trains are omitted first. */
   drawTrainNumbers(trains) {
     for (const train of trains.toSorted((left, right) => right.state - left.state)) this.#drawTrainNumber(train, trains);
@@ -108,7 +125,7 @@ export class Labeller {
   #allocateLabel(area, kind, index) {
     if (!checkPoints(area, (x, y) => this.view.isPointVisible(x, y) && !this.#reservedCells.has(computeCellKey(x, y, CELL_PIXELS)))) return false;
     this.#reserveArea(area);
-    this.#targets.push({ area, kind, index });
+    if (kind) this.#targets.push({ area, kind, index });
     return true;
   }
 

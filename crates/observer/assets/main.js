@@ -1,13 +1,14 @@
-// Polls the observer, and connects the search, the panels and the map.
+// Polls the observer or the control room, and connects the search, the panels and the map.
 
 import { pushAddress, readAddress, scheduleAddressUpdate } from "./address.js";
+import { listFailedAreas, updateAreas, updateNetworkMargin } from "./areas.js";
 import { moveFocusInPanel, updatePanel } from "./dom.js";
 import { TrackMap } from "./map.js";
 import { drawLegendSample } from "./painter.js";
-import { updateBadge, updateCluster, updateRailway } from "./panels.js";
+import { describeMargin, updateBadge, updateCluster, updateRailway } from "./panels.js";
 import { Search } from "./search.js";
-import { SELECTION_PANELS, showAbsentSelection, showEmptySelection } from "./selection.js";
-import { BAND_STYLES, TRACK_STYLES, TRAIN_STYLES } from "./styles.js";
+import { SELECTION_PANELS, showAbsentSelection, showEmptySelection, showUnavailableSelection } from "./selection.js";
+import { BAND_STYLES, BORDER_STYLE, DEAD_STYLE, TRACK_STYLES, TRAIN_STYLES } from "./styles.js";
 import { Describer, createElement, formatDuration, formatTime } from "./text.js";
 
 const POLL_INTERVAL_MS = 500;
@@ -16,7 +17,7 @@ const REQUEST_TIMEOUT_MS = 5000;
 const LAYOUT_TIMEOUT_MS = 30000;
 const MAX_CLICK_DURATION_MS = 1000;
 
-/** `{ geometry, blockNames, retiredBlockNames, stations }`. `blockNames` has null for a retired block. */
+/** `{ geometry, blockNames, retiredBlockNames, stations, areas, borders }`. `blockNames` has null for a retired block. A single cluster has no `areas`. */
 let layout = null;
 /** The cluster, epoch and layout of every response that this page has used. */
 let layoutTag = null;
@@ -48,7 +49,12 @@ async function loadLayout() {
   const blockNames = await (await fetchResponse("block-names", LAYOUT_TIMEOUT_MS)).json();
   const stations = await (await fetchResponse("stations", LAYOUT_TIMEOUT_MS)).json();
   const retiredBlockNames = new Map(await (await fetchResponse("retired-block-names", LAYOUT_TIMEOUT_MS)).json());
-  layout = { geometry, blockNames, retiredBlockNames, stations };
+  const { areas, borders } = await (await fetchResponse("areas", LAYOUT_TIMEOUT_MS)).json();
+  layout = { geometry, blockNames, retiredBlockNames, stations, areas, borders };
+  if (areas.length) {
+    for (const id of ["areas", "replicas", "audit"]) document.getElementById(id).hidden = id !== "areas";
+    drawLegend("Areas", [BORDER_STYLE, DEAD_STYLE]);
+  }
   describer = new Describer(layout);
   search = new Search(layout, describer);
   map = new TrackMap(document.getElementById("map"), layout, (kind, index) => selectItem(kind, index, false), updateAddress);
@@ -69,6 +75,7 @@ function updateAddress() {
 /** Returns undefined if the item does not exist. */
 async function fetchItem({ kind, index }) {
   if (kind === "stations") return layout.stations[index];
+  if (kind === "areas") return layout.areas[index] && { index, ...shown.state.areas[index] };
   try {
     return await (await fetchResponse(`${kind}/${index}`)).json();
   } catch (error) {
@@ -85,9 +92,11 @@ async function refreshSelection() {
   map.selection = null;
   map.scheduleDraw();
   if (!item) return showAbsentSelection(requested.kind);
-  const { blocks, chainLinks } = SELECTION_PANELS[requested.kind](describer, map, item, shown.state.railway.time_ms);
+  const { blocks, chainLinks, area } = "unavailable_area" in item
+    ? showUnavailableSelection(describer, requested, item.unavailable_area)
+    : SELECTION_PANELS[requested.kind](describer, map, item, shown.state.railway.time_ms);
   const link = requested.kind === "blocks" ? map.blockLinks[blocks[0]] : chainLinks[0];
-  map.selection = { blocks: new Set(blocks), link, chainLinks };
+  map.selection = { blocks: new Set(blocks), link, chainLinks, area };
   if (requested.isPending) map.showSelection();
   // The map follows a selected train, unless the user has moved it out of view.
   else if (wasVisible && link !== undefined && !map.isLinkVisible(link)) map.centerLink(link);
@@ -124,10 +133,11 @@ async function pollObserver() {
     if (railway && railway.train_names_hash !== shown?.state.railway?.train_names_hash) {
       search.setTrainNames(await (await fetchResponse("train-names")).json());
     }
-    if (railway) map.setState(await (await fetchResponse("map")).arrayBuffer());
+    if (railway) map.setState(await (await fetchResponse("map")).arrayBuffer(), state.areas);
     if (performance.now() >= clickDeadlineMs) {
-      updateCluster(state);
-      if (railway) updateRailway(describer, railway);
+      if (state.areas) updateAreas(describer, state);
+      else updateCluster(state);
+      if (railway) updateRailway(describer, railway, listFailedAreas(state).length > 0);
       shown = { state, ...requestedAt };
       await refreshSelection();
     }
@@ -151,22 +161,21 @@ function updateAge() {
   const isStale = isDisconnected || ageMs > state.stale_age_ms;
   document.body.classList.toggle("stale", isStale);
   document.body.classList.toggle("disconnected", isDisconnected);
-  document.title = `${isStale ? "STALE · " : ""}Vumara control room`;
+  const failedCount = listFailedAreas(state).length;
+  document.title = `${isStale ? "STALE · " : failedCount ? `${failedCount} NOT LIVE · ` : ""}Vumara control room`;
 
-  const margin = isDisconnected ? null : state.fault_margin;
-  const healthyReplicas = state.replicas.filter((replica) => replica.is_healthy);
-  const areDevicesUnserved = healthyReplicas.length >= 5 && healthyReplicas.filter((replica) => !replica.device_fault).length < 3;
-  if (margin === null) updateBadge("margin", "muted", "Fault margin unknown");
-  else if (areDevicesUnserved) updateBadge("margin", "critical", "Devices reach fewer than 3 replicas");
-  else if (margin < 0) updateBadge("margin", "critical", "Fewer than 5 healthy replicas");
-  else updateBadge("margin", ["critical", "warning", "good"][margin], `Fault margin ${margin} of 2`);
+  if (state.areas && !isDisconnected) updateNetworkMargin(describer, state);
+  else updateBadge("margin", ...describeMargin(isDisconnected ? null : state));
 
   let cause = "The observer receives no new batches, or is behind.";
-  if (isDisconnected) cause = "The observer does not respond.";
+  if (isDisconnected || state.areas) cause = `The ${state.areas ? "control room" : "observer"} does not respond.`;
   else if (state.error) cause = `The observer cannot continue: ${state.error}`;
-  else if (margin < 0) cause = "The cluster has no quorum, or the observer cannot reach it.";
-  if (state.railway) {
-    updateBadge("age", isStale ? "critical" : "good", isStale ? `Stale · ${formatDuration(ageMs)} old` : `Live · ${(ageMs / 1000).toFixed(1)} s old`);
+  else if (state.fault_margin < 0) cause = "The cluster has no quorum, or the observer cannot reach it.";
+  // The control room omits an area whose data is too old, so only its own silence makes the page stale.
+  const liveAgesMs = (state.areas ?? []).filter(({ status }) => status === "live").map((area) => area.age_ms);
+  const shownAgeMs = ageMs + Math.max(0, ...liveAgesMs);
+  if (state.railway && failedCount !== state.areas?.length) {
+    updateBadge("age", isStale ? "critical" : "good", isStale ? `Stale · ${formatDuration(shownAgeMs)} old` : `Live · ${(shownAgeMs / 1000).toFixed(1)} s old`);
     updatePanel("stale-banner", `STALE DATA from ${formatTime(state.railway.time_ms)}. ${cause}`);
   } else {
     updateBadge("age", "critical", "No data");
@@ -224,7 +233,7 @@ addEventListener("keydown", moveFocusInPanel);
 addEventListener("popstate", () => map && applyAddress(readAddress(layout)));
 document.addEventListener("visibilitychange", updateAge);
 
-drawLegend("Track", [...TRACK_STYLES, ...BAND_STYLES]);
+drawLegend("Track", [...TRACK_STYLES.filter((style) => style !== DEAD_STYLE), ...BAND_STYLES]);
 drawLegend("Trains", TRAIN_STYLES.slice(1));
 showEmptySelection();
 setInterval(updateAge, AGE_INTERVAL_MS);

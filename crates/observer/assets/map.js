@@ -36,12 +36,16 @@ function clipLine(lines, offset, width, height) {
 }
 
 export class TrackMap {
-  /** `{ blocks, link, chainLinks }`: the set to highlight, the link to circle, and waiting trains to connect. */
+  /** `{ blocks, link, chainLinks, area }`: the set to highlight, the link to circle, waiting trains to connect, and an area to show. */
   selection = null;
+  /** The `status` of each area of a network. */
+  areaStatuses = [];
   /** The number of lines in `lines`, and of the links to which they belong. */
   visibleCount = 0;
   visibleLinkCount = 0;
   #isDrawScheduled = false;
+  /** Until the user moves the map, it keeps showing everything when a banner resizes it. */
+  #isShowingAll = false;
 
   /** `handleSelection` receives the kind and index of what the user clicks. */
   constructor(canvas, layout, handleSelection, handleViewportChange) {
@@ -54,12 +58,15 @@ export class TrackMap {
     this.blockFlags = new Uint8Array(blockNames.length);
     /** A retired block has a link of no length, which is neither drawn nor selected. */
     this.isLinkRetired = Uint8Array.from(this.linkBlocks, (block) => blockNames[block] === null);
+    this.linkAreas = this.linkBlocks.map((block) => layout.areas.findLastIndex((area) => area.first_block <= block));
     this.trains = new Uint32Array(0);
     /** The clipped screen coordinates of the straight parts of the visible links, in their order. */
     this.lines = new Float32Array(4 * lineCount);
     /** The link of each of `lines`. */
     this.visibleLinks = new Uint32Array(lineCount);
     this.bounds = this.geometry.computeBounds((link) => !this.isLinkRetired[link]);
+    // A network has no track until an area has provided its layout.
+    if (!Number.isFinite(this.bounds[0])) this.bounds = [0, 0, 1000, 1000];
     for (let link = this.linkBlocks.length - 1; link >= 0; link--) this.blockLinks[this.linkBlocks[link]] = link;
     this.painter = new Painter(this);
     this.#resizeCanvas();
@@ -68,8 +75,9 @@ export class TrackMap {
     this.#listenForInput();
   }
 
-  /** Takes the response of `/api/map`. */
-  setState(bytes) {
+  /** Takes the response of `/api/map`, and the `areas` of `/api/state`. */
+  setState(bytes, areas = []) {
+    this.areaStatuses = areas.map(({ status }) => status);
     const trainByteCount = bytes.byteLength - this.blockFlags.length;
     this.trains = new Uint32Array(bytes, 0, trainByteCount / 4);
     this.blockFlags = new Uint8Array(bytes, trainByteCount);
@@ -82,6 +90,7 @@ export class TrackMap {
   }
 
   setViewport({ x, y, scale }) {
+    this.#isShowingAll = false;
     [this.centerX, this.centerY, this.scale] = [x, y, this.#clampScale(scale)];
     this.scheduleDraw();
     this.handleViewportChange();
@@ -89,12 +98,13 @@ export class TrackMap {
 
   showAll() {
     this.setViewport(this.#fitViewport(this.bounds, 0.92));
+    this.#isShowingAll = true;
   }
 
   /** Centres the selection, and zooms in on it as far as all of it stays visible. */
   showSelection() {
-    const { blocks, link: selectedLink } = this.selection;
-    const bounds = this.geometry.computeBounds((link) => link === selectedLink || blocks.has(this.linkBlocks[link]));
+    const { blocks, area, link: selectedLink } = this.selection;
+    const bounds = this.geometry.computeBounds((link) => link === selectedLink || this.linkAreas[link] === area || blocks.has(this.linkBlocks[link]));
     if (!Number.isFinite(bounds[0])) return;
     const { x, y, scale } = this.#fitViewport(bounds, FOCUSED_EXTENT_FRACTION);
     this.setViewport({ x, y, scale: Math.min(scale, Math.max(this.scale, FOCUSED_LINK_PIXELS / this.geometry.meanLength)) });
@@ -162,12 +172,14 @@ export class TrackMap {
     });
   }
 
+  /** Returns the screen position of a point in layout metres. */
+  projectPoint(x, y) {
+    return [this.width / 2 + (x - this.centerX) * this.scale, this.height / 2 - (y - this.centerY) * this.scale];
+  }
+
   getLinkCenter(link) {
     const { centers } = this.geometry;
-    return [
-      this.width / 2 + (centers[3 * link] - this.centerX) * this.scale,
-      this.height / 2 - (centers[3 * link + 1] - this.centerY) * this.scale,
-    ];
+    return this.projectPoint(centers[3 * link], centers[3 * link + 1]);
   }
 
   listVisibleTrains() {
@@ -200,6 +212,7 @@ export class TrackMap {
     const lengths = [canvas.clientWidth, canvas.clientHeight].map((length) => Math.max(1, length));
     [this.width, this.height] = lengths.map((length) => length / this.pixelSize);
     [canvas.width, canvas.height] = lengths.map((length) => Math.ceil(length * devicePixelRatio));
+    if (this.#isShowingAll) this.showAll();
     this.scheduleDraw();
   }
 

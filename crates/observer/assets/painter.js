@@ -2,7 +2,8 @@
 
 import { Labeller } from "./labels.js";
 import { LineIndex, describeLine, locatePoint, offsetPoint } from "./lines.js";
-import { ALARM_STYLE, BACKGROUND, BAND_STYLES, FONT, RESTRICTED, SELECTION_COLOR, TEXT_COLOR, TRACK_STYLES, TRAIN_STYLES } from "./styles.js";
+import { Regions, drawBorderMark } from "./regions.js";
+import { ALARM_STYLE, BACKGROUND, BAND_STYLES, BORDER_STYLE, FONT, RESTRICTED, SELECTION_COLOR, TEXT_COLOR, TRACK_STYLES, TRAIN_STYLES } from "./styles.js";
 
 /** With more visible links than this, stroking paths misses the frame rate without a GPU. */
 const MAX_STROKED_LINK_COUNT = 2500;
@@ -50,6 +51,7 @@ function isInArrow({ x, y, angle }, size, pointX, pointY) {
 }
 
 export function drawLegendSample(context, style) {
+  if (style === BORDER_STYLE) return drawBorderMark(context, 12, 7, 5);
   if (!style.width) return drawArrow(context, 12, 7, 0, 6, style.color);
   setStroke(context, style);
   context.stroke(new Path2D("M0 7H24"));
@@ -93,16 +95,21 @@ export class Painter {
     const trains = view.listVisibleTrains();
     const lineIndex = new LineIndex(view);
     const labeller = new Labeller(context, view, lineIndex);
+    const regions = new Regions(context, view);
     const meanLinkPixels = view.geometry.meanLength * view.scale;
     const isDetailed = meanLinkPixels >= MIN_DETAILED_LINK_PIXELS;
     [this.trains, this.#labeller, this.#arrowSize] = [trains, labeller, 0];
     if (view.visibleLinkCount > MAX_STROKED_LINK_COUNT && !isDetailed) {
       this.#drawPixels(trains, ratio);
+      regions.drawTints();
       this.#drawSelection();
+      regions.drawNames(labeller);
+      regions.drawBorders(labeller);
       labeller.drawStationNames(this.stationsBySize);
     } else {
       context.fillStyle = BACKGROUND;
       context.fillRect(0, 0, view.width, view.height);
+      regions.drawTints();
       const polylines = view.listPolylines();
       for (const polyline of polylines) if (view.blockFlags[polyline.block] & RESTRICTED) this.#drawBand(polyline, lineIndex);
       this.#drawPaths(polylines, meanLinkPixels >= MIN_FULL_WIDTH_LINK_PIXELS ? 1 : 0.6);
@@ -110,6 +117,8 @@ export class Painter {
       this.#arrowSize = isDetailed ? 7 : 4.5;
       for (const { x, y, angle, state } of trains) drawArrow(context, x, y, angle, this.#arrowSize, TRAIN_STYLES[state].color);
       labeller.reserveTrains(trains);
+      regions.drawNames(labeller);
+      regions.drawBorders(labeller);
       labeller.drawStationNames(this.stationsBySize);
       if (isDetailed || trains.length * MIN_AREA_PER_TRAIN_LABEL <= view.width * view.height) labeller.drawTrainNumbers(trains);
       labeller.drawBlockNames(polylines);
@@ -132,10 +141,15 @@ export class Painter {
       }
     };
     const scaleSize = (size) => Math.max(1, Math.round(size * ratio));
+    // A style that no line has is skipped.
+    const lineFlags = new Uint8Array(visibleCount);
+    const usedFlags = new Uint8Array(256);
+    for (let index = 0; index < visibleCount; index++) usedFlags[(lineFlags[index] = blockFlags[linkBlocks[visibleLinks[index]]])] = 1;
     const drawStyle = ({ color, mask, value, size }) => {
+      if (!usedFlags.some((isUsed, flags) => isUsed && (flags & mask) === value)) return;
       const [pixel, pixelSize] = [toPixel(color), scaleSize(size)];
       for (let index = 0; index < visibleCount; index++) {
-        if ((blockFlags[linkBlocks[visibleLinks[index]]] & mask) !== value) continue;
+        if ((lineFlags[index] & mask) !== value) continue;
         const x = lines[4 * index], y = lines[4 * index + 1];
         const deltaX = lines[4 * index + 2] - x, deltaY = lines[4 * index + 3] - y;
         const stepCount = Math.ceil(Math.max(Math.abs(deltaX), Math.abs(deltaY)) * ratio) || 1;

@@ -10,7 +10,7 @@ export function updateBadge(id, className, text) {
   updatePanel(id, text);
 }
 
-function createHeading(title, note, className = "muted") {
+export function createHeading(title, note, className = "muted") {
   return createElement("h2", "", createElement("span", "", title), createElement("span", className, note));
 }
 
@@ -18,22 +18,22 @@ export function createRow(left, note, className = "muted") {
   return createElement("div", "row", createElement("span", "", ...left), createElement("span", className, ...[note].flat()));
 }
 
-/** `rows` are pairs of a key and the row's children. */
-function updateList(id, title, totalCount, className, rows, note = formatCount(totalCount)) {
+/** `rows` are pairs of a key and the row's children. `isPartial` means that an area is not live. */
+function updateList({ id, title, totalCount, className, rows, isPartial, note = formatCount(totalCount) }) {
   const omittedCount = totalCount - rows.length;
   updatePanel(
     id,
-    createHeading(title, note, totalCount ? className : "muted"),
+    createHeading(isPartial ? `${title} (partial)` : title, note, totalCount ? className : "muted"),
     createElement("ul", "", ...arrangeRows(id, new Map(rows.map(([key, children]) => [String(key), children])))),
     omittedCount ? createElement("p", "muted", `and ${formatCount(omittedCount)} more`) : "",
-    totalCount ? "" : createElement("p", "muted", "None"),
+    totalCount ? "" : createElement("p", "muted", isPartial ? "None in the live areas. Unknown in the others." : "None"),
   );
 }
 
 export function describeTrain(describer, view, timeMs) {
   const { label, className } = TRAIN_STATES[view.state];
   const [sinceMs, isExact] = view.state === "silent" ? [view.last_answer_ms, true] : [view.since.time_ms, view.since.is_exact];
-  const hasDuration = !["running", "unregistered"].includes(view.state) && sinceMs !== null;
+  const hasDuration = !["running", "unregistered", "unknown"].includes(view.state) && sinceMs !== null;
   const prefix = view.state === "running" ? "Further ahead: " : "";
   return [
     createRow([describer.linkTrain(view.train), ...quoteText(view.name)], hasDuration ? `${label} ${isExact ? "" : "≥ "}${formatDuration(timeMs - sinceMs)}` : label, className),
@@ -45,43 +45,56 @@ export function describeTrain(describer, view, timeMs) {
 export function describeRestriction(describer, restriction) {
   const { id, owner, reason, track } = restriction;
   return [
-    createRow(describer.describeRestriction(restriction), [describer.linkRestriction(id, `#${id}`), owner === null ? " · recovery" : ` · dispatcher ${owner}`]),
+    createRow(describer.describeRestriction(restriction), [describer.linkRestriction(id, `#${describer.formatRestriction(id)}`), owner === null ? " · recovery" : ` · dispatcher ${owner}`]),
     track ? describer.describeTrack(track) : "",
     reason ? createElement("div", "muted", "Reason:", ...quoteText(reason)) : "",
   ];
 }
 
-export function updateRailway(describer, railway) {
+export function updateRailway(describer, railway, isPartial) {
   const counts = [
     [railway.running_count, "running", ""],
     [railway.waiting_count, "waiting", "warning"],
     [railway.stopped_count, "stopped", "critical"],
     [railway.silent_count, "without contact", "critical"],
+    ...(railway.unknown_count ? [[railway.unknown_count, "unknown", "critical"]] : []),
   ];
   updatePanel("counts", ...counts.map(([count, label, className]) =>
     createElement("span", "", createElement("b", count ? className : "", formatCount(count)), ` ${label}`)));
-  document.getElementById("stop-banner").hidden = railway.stop_all === null;
-  updatePanel("stop-banner", `ALL TRAINS ARE ORDERED TO STOP (restriction ${railway.stop_all})`);
 
   const standingCount = railway.waiting_count + railway.stopped_count + railway.silent_count;
-  updateList("standing", "Standing, longest first", standingCount, "warning",
-    railway.standing.map((view) => [view.train, describeTrain(describer, view, railway.time_ms)]));
-  updateList("cycles", "Wait-for cycles", railway.cycle_count, "critical", railway.cycles.map((cycle) => [cycle[0], [
-    "Trains ",
-    ...cycle.slice(0, MAX_LISTED_CYCLE_LENGTH).flatMap((train) => [describer.linkTrain(train, ""), " → "]),
-    cycle.length > MAX_LISTED_CYCLE_LENGTH ? `${cycle.length - MAX_LISTED_CYCLE_LENGTH} more → ` : "",
-    String(cycle[0]),
-  ]]));
+  updateList({ id: "standing", title: "Standing, longest first", totalCount: standingCount, className: "warning", isPartial,
+    rows: railway.standing.map((view) => [view.train, describeTrain(describer, view, railway.time_ms)]) });
+  updateList({ id: "cycles", title: "Wait-for cycles", totalCount: railway.cycle_count, className: "critical", isPartial,
+    rows: railway.cycles.map((cycle) => [cycle[0], [
+      "Trains ",
+      ...cycle.slice(0, MAX_LISTED_CYCLE_LENGTH).flatMap((train) => [describer.linkTrain(train, ""), " → "]),
+      cycle.length > MAX_LISTED_CYCLE_LENGTH ? `${cycle.length - MAX_LISTED_CYCLE_LENGTH} more → ` : "",
+      String(cycle[0]),
+    ]]) });
   // The heading stays visible, even if the rows are held or scrolled.
   const restrictionNotes = [
     railway.unprotected_closure_count > 0 && `${formatCount(railway.unprotected_closure_count)} NOT PROTECTED`,
     railway.held_closure_count > 0 && `${formatCount(railway.held_closure_count)} not yet in force`,
   ].filter(Boolean).slice(0, 1);
-  updateList("restrictions", "Restrictions", railway.restriction_count, railway.unprotected_closure_count ? "critical" : "warning",
-    railway.restrictions.map((restriction) => [restriction.id, describeRestriction(describer, restriction)]),
-    [...restrictionNotes, formatCount(railway.restriction_count)].join(" of "));
-  updateList("alarms", "Sensor alarms", railway.alarm_count, "critical", railway.alarms.map(({ kind, block }) =>
-    [block, [createRow([describer.linkBlock(block)], SENSOR_ALARMS[kind], kind === "silent" ? "warning" : "critical")]]));
+  updateList({ id: "restrictions", title: "Restrictions", totalCount: railway.restriction_count, isPartial,
+    className: railway.unprotected_closure_count ? "critical" : "warning",
+    rows: railway.restrictions.map((restriction) => [restriction.id, describeRestriction(describer, restriction)]),
+    note: [...restrictionNotes, formatCount(railway.restriction_count)].join(" of ") });
+  updateList({ id: "alarms", title: "Sensor alarms", totalCount: railway.alarm_count, className: "critical", isPartial,
+    rows: railway.alarms.map(({ kind, block }) =>
+      [block, [createRow([describer.linkBlock(block)], SENSOR_ALARMS[kind] ?? kind, kind === "silent" ? "warning" : "critical")]]) });
+}
+
+/** Returns the class and the text of a cluster's fault margin. `cluster` is null if its observer does not respond. */
+export function describeMargin(cluster) {
+  const margin = cluster?.fault_margin ?? null;
+  if (margin === null) return ["muted", "Fault margin unknown"];
+  const healthyReplicas = (cluster.replicas ?? []).filter((replica) => replica.is_healthy);
+  const servingCount = healthyReplicas.filter((replica) => !replica.device_fault).length;
+  if (healthyReplicas.length >= 5 && servingCount < 3) return ["critical", "Devices reach fewer than 3 replicas"];
+  if (margin < 0) return ["critical", "Fewer than 5 healthy replicas"];
+  return [["critical", "warning"][margin] ?? "good", `Fault margin ${margin} of 2`];
 }
 
 function listReplicaNotes(replica, replicas) {
@@ -105,7 +118,16 @@ function createStateCell({ state, alarms, is_healthy: isHealthy, is_failed: isFa
   return createElement("td", "warning", `○ ${alarms.includes("no_quorum") ? "up, no quorum" : state}`);
 }
 
+/** Shows the state of a single cluster. */
 export function updateCluster(state) {
+  for (const [id, children] of Object.entries(describeCluster(state, state.railway?.height))) updatePanel(id, ...children);
+  const stopAll = state.railway?.stop_all ?? null;
+  document.getElementById("stop-banner").hidden = stopAll === null;
+  updatePanel("stop-banner", `ALL TRAINS ARE ORDERED TO STOP (restriction ${stopAll})`);
+}
+
+/** Returns the content of the panels `replicas` and `audit`. */
+export function describeCluster(state, height) {
   const { replicas, audit } = state;
   const rows = replicas.map((replica) => {
     const row = createElement("tr", "",
@@ -119,14 +141,15 @@ export function updateCluster(state) {
   });
   const titles = ["#", "Implementation", "State", "Lag", "Lost votes"].map((title) => createElement("th", "", title));
   const healthyCount = replicas.filter((replica) => replica.is_healthy).length;
-  updatePanel("replicas",
+  const replicaPanel = [
     createHeading("Replicas", `${replicas.filter((replica) => replica.alarms).length} respond, ${healthyCount} healthy, 5 needed`),
     createElement("table", "", createElement("tr", "", ...titles), ...rows),
     ...replicas.flatMap((replica) => listReplicaNotes(replica, replicas).map((note) =>
-      createElement("p", "critical", `Replica ${replica.replica}: ${note}`))));
+      createElement("p", "critical", `Replica ${replica.replica}: ${note}`))),
+  ];
 
   const start = audit.first_batch?.height ? formatTime(audit.first_batch.time_ms) : "genesis";
-  updatePanel("audit",
+  const auditPanel = [
     createHeading("Audit log", audit.gap_count ? `Gaps: ${audit.gap_count}` : "No gaps", audit.gap_count ? "critical" : "muted"),
     createElement("p", "muted", audit.first_batch ? `${formatCount(Math.ceil(audit.byte_count / 2 ** 20))} MiB since ${start}` : "Empty"),
     ...[
@@ -135,5 +158,7 @@ export function updateCluster(state) {
     ].filter(Boolean).map((alarm) => createElement("p", "critical", alarm)),
     ...audit.gaps.slice(-3).map((gap) =>
       createElement("p", "critical", `${formatCount(gap.last_height - gap.first_height + 1)} batches missing up to ${formatTime(gap.to_time_ms)}`)),
-    createElement("p", "muted", `Cluster ${state.cluster_id.slice(0, 8)}, epoch ${state.epoch}, height ${formatCount(state.railway?.height ?? 0)}`));
+    createElement("p", "muted", `Cluster ${state.cluster_id.slice(0, 8)}, epoch ${state.epoch}, height ${formatCount(height ?? 0)}`),
+  ];
+  return { replicas: replicaPanel, audit: auditPanel };
 }

@@ -1,4 +1,4 @@
-// Finds trains, stations and blocks, best match first.
+// Finds trains, areas, stations and blocks, best match first.
 
 import { createElement, formatCount, quoteText } from "./text.js";
 
@@ -11,6 +11,8 @@ const UMLAUT_SPELLINGS = { ä: "ae", ö: "oe", ü: "ue" };
  * and a number. "ß" becomes "ss", and "Köln" becomes both "koln" and "koeln".
  */
 function listSpellings(text) {
+  // Most of a large layout's names take this shortcut.
+  if (/^[!-~]*$/.test(text)) return [text.toLowerCase()];
   const lowercase = text.normalize().toLowerCase().replaceAll("ß", "ss").replace(/(?<=\p{Letter})\s+(?=\d)|(?<=\d)\s+(?=\p{Letter})/gu, "");
   const spellings = new Set([lowercase, lowercase.replace(/[äöü]/g, (letter) => UMLAUT_SPELLINGS[letter])]);
   return [...spellings].map((spelling) => spelling.normalize("NFD").replace(/\p{Mark}/gu, ""));
@@ -38,6 +40,7 @@ export class Search {
   constructor(layout, describer) {
     this.describer = describer;
     this.layoutItems = [
+      ...layout.areas.map(({ name }, area) => createItem(name, "areas", area)),
       ...layout.stations.map(({ name }, station) => createItem(name, "stations", station)),
       ...layout.blockNames.flatMap((name, block) => (name === null ? [] : [createItem(name, "blocks", block)])),
       ...[...layout.retiredBlockNames].map(([block, name]) => createItem(name, "blocks", block)),
@@ -55,19 +58,31 @@ export class Search {
     const [exactName, queries] = [text.normalize(), listSpellings(text)];
     if (!queries[0]) return [];
     const rankItem = ({ spellings }) => Math.min(...spellings.flatMap((name) => queries.map((query) => rankMatch(name, query))));
-    const matches = [this.layoutItems, this.trainItems]
-      .flatMap((items) => items.filter(({ spellings }) => spellings.some((name) => queries.some((query) => name.includes(query)))))
-      .map((item) => ({ item, rank: item.name === exactName ? -1 : rankItem(item) }));
-    matches.sort((left, right) => left.rank - right.rank || left.item.name.length - right.item.name.length);
-    const rows = matches.slice(0, MAX_MATCH_COUNT).map(({ item }) => this.#describeItem(item));
+    const compareMatches = (left, right) => left.rank - right.rank || left.item.name.length - right.item.name.length;
+    const matches = [];
+    let matchCount = 0;
+    for (const items of [this.layoutItems, this.trainItems]) {
+      for (const item of items) {
+        if (!item.spellings.some((name) => queries.some((query) => name.includes(query)))) continue;
+        matchCount++;
+        // Ranking is slow, so it is skipped if even the best rank would not be listed.
+        const [match, worst] = [{ item, rank: item.name === exactName ? -1 : 0 }, matches[MAX_MATCH_COUNT - 1]];
+        if (worst && compareMatches(match, worst) >= 0) continue;
+        if (match.rank === 0) match.rank = rankItem(item);
+        matches.splice(matches.findLastIndex((other) => compareMatches(other, match) <= 0) + 1, 0, match);
+        matches.splice(MAX_MATCH_COUNT);
+      }
+    }
+    const rows = matches.map(({ item }) => this.#describeItem(item));
     const train = Number(/^(?:train\s*)?(\d+)$/.exec(queries[0])?.[1]);
     if (train < trainCount) rows.unshift([this.describer.linkTrain(train)]);
-    if (matches.length > MAX_MATCH_COUNT) rows.push([`and ${formatCount(matches.length - MAX_MATCH_COUNT)} more`]);
+    if (matchCount > MAX_MATCH_COUNT) rows.push([`and ${formatCount(matchCount - MAX_MATCH_COUNT)} more`]);
     if (!rows.length) rows.push(["No train, station or block matches."]);
     return rows.map((children) => createElement("p", "muted", ...children));
   }
 
   #describeItem({ name, kind, index }) {
+    if (kind === "areas") return [this.describer.linkArea(index), " area"];
     if (kind === "stations") return [this.describer.linkStation(index), " station"];
     if (kind === "trains") return [this.describer.linkTrain(index), ...quoteText(name)];
     return this.describer.describeBlock(index);

@@ -1,5 +1,6 @@
-// The panel of the selected train, block, station or restriction.
+// The panel of the selected train, block, station, restriction or area.
 
+import { describeArea } from "./areas.js";
 import { updatePanel } from "./dom.js";
 import { createRow, describeRestriction, describeTrain } from "./panels.js";
 import { SENSOR_ALARMS, createElement, createLink, formatCount } from "./text.js";
@@ -20,7 +21,7 @@ function joinItems(items) {
   return items.flatMap((item, index) => [index ? ", " : "", item].flat());
 }
 
-function createBlockList(describer, name, blocks) {
+function createBlockList(describer, name, blocks = []) {
   const items = blocks.slice(0, MAX_LISTED_BLOCK_COUNT).map((block) => describer.linkBlock(block));
   if (blocks.length > items.length) items.push(`and ${formatCount(blocks.length - items.length)} more`);
   return blocks.length ? createField(name, ...joinItems(items)) : "";
@@ -36,7 +37,7 @@ function describeAuthority(describer, train, blocks) {
 }
 
 function describeMovement(describer, train, frontBlock, blocks) {
-  const limits = train.speed_limits.map(({ block, speed_kmh: speedKmh }) => [`${speedKmh} km/h from `, describer.linkBlock(block)]);
+  const limits = (train.speed_limits ?? []).map(({ block, speed_kmh: speedKmh }) => [`${speedKmh} km/h from `, describer.linkBlock(block)]);
   return [
     createField("Position", train.chain[0].is_front_certain ? "" : "unknown, perhaps ", ...describer.describeBlock(frontBlock)),
     describeAuthority(describer, train, blocks),
@@ -66,22 +67,23 @@ export const SELECTION_PANELS = {
     const chainLinks = train.chain.filter((view) => view.front !== null).map((view) => view.front >>> 1);
     showPanel(`Train ${train.chain[0].train}`,
       describeChainEnd(describer, train, timeMs),
-      ...(blocks.length ? describeMovement(describer, train, map.linkBlocks[chainLinks[0]], blocks) : []),
+      ...(train.chain[0].front !== null ? describeMovement(describer, train, map.linkBlocks[chainLinks[0]], blocks) : []),
       train.yield_order ? createField("Yield order", ...describer.describeYieldOrder(train.yield_order)) : "",
       createBlockList(describer, `Position ${train.chain[0].queue_position} in the queue for`, train.awaited_blocks),
       createElement("ol", "", ...train.chain.map((view) => createElement("li", "", ...describeTrain(describer, view, timeMs)))),
       createBlockList(describer, "Holds, from its rear", blocks),
       createBlockList(describer, "May enter on sight", train.permit),
-      createBlockList(describer, "Passage on", train.passages.map(({ block }) => block)));
+      createBlockList(describer, "Passage on", train.passages?.map(({ block }) => block)));
     return { blocks: [], chainLinks };
   },
 
   blocks(describer, map, block) {
     if (block.is_retired) return showRetiredBlock(describer, block);
-    const station = describer.blockStations.get(block.block);
+    const [station, area] = [describer.blockStations.get(block.block), describer.findBlockArea(block.block)];
     showPanel(`Block ${describer.layout.blockNames[block.block]}`,
       createRow([`${formatCount(block.length_m)} m${block.is_platform ? ", platform" : ""}`],
         block.alarm ? SENSOR_ALARMS[block.alarm] : `Sensor: ${block.sensor}`, block.alarm ? "critical" : "muted"),
+      area < 0 ? "" : createField("Area", describer.linkArea(area)),
       station === undefined ? "" : createField("Station", describer.linkStation(station)),
       createElement("p", "", ...(block.holder === null ? ["No train holds it."] : [block.is_reserved ? "Reserved for " : "Held by ", describer.linkTrain(block.holder, "train")])),
       block.queue.length ? createField("Queue", ...joinItems(block.queue.map((train) => describer.linkTrain(train, "train")))) : "",
@@ -94,14 +96,27 @@ export const SELECTION_PANELS = {
     return { blocks, chainLinks: [] };
   },
 
+  areas(describer, map, { index, ...area }) {
+    showPanel(`Area ${describer.layout.areas[index].name}`, ...describeArea(area));
+    return { blocks: [], chainLinks: [], area: index };
+  },
+
   restrictions(describer, map, restriction) {
-    showPanel(`Restriction ${restriction.id}`,
+    showPanel(`Restriction ${describer.formatRestriction(restriction.id)}`,
       ...describeRestriction(describer, restriction),
       createField("Serial", restriction.serial),
       createBlockList(describer, "Blocks", restriction.blocks));
     return { blocks: restriction.blocks, chainLinks: [] };
   },
 };
+
+/** Shows a block or restriction of an area that is not live. Returns what `SELECTION_PANELS` do. */
+export function showUnavailableSelection(describer, { kind, index }, area) {
+  const { blockNames, retiredBlockNames } = describer.layout;
+  showPanel(kind === "blocks" ? `Block ${blockNames[index] ?? retiredBlockNames.get(index)}` : `Restriction ${describer.formatRestriction(index)}`,
+    createElement("p", "critical", "Its state is unknown: there is no current data from ", describer.linkArea(area), "."));
+  return { blocks: kind === "blocks" ? [index] : [], chainLinks: [] };
+}
 
 export function showAbsentSelection(kind) {
   showPanel("Not found", createElement("p", "muted", `This ${kind.slice(0, -1)} does not exist${kind === "restrictions" ? ", or was lifted" : ""}.`));

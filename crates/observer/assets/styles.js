@@ -1,12 +1,16 @@
 // The map's colours and line widths.
 
 // The bits of a block and the states of a train, as in `src/dashboard/`.
-const [OCCUPIED, UNKNOWN, HELD, CLOSED, STOPPED, SPEED_LIMITED, ALARM] = [1, 2, 4, 8, 16, 32, 64];
+const [OCCUPIED, UNKNOWN, HELD, CLOSED, STOPPED, SPEED_LIMITED, ALARM, DEAD] = [1, 2, 4, 8, 16, 32, 64, 128];
 export const RESTRICTED = CLOSED | STOPPED | SPEED_LIMITED;
 export const BACKGROUND = "#0c1016";
 export const TEXT_COLOR = "#a9b6c6";
 export const STATION_COLOR = "#7fd8d0";
 export const SELECTION_COLOR = "#8ec5ff";
+export const DEAD_COLOR = "#c1121f";
+/** The RGBA backgrounds of a network's areas. */
+export const AREA_TINTS = [[20, 34, 58], [18, 44, 36], [42, 30, 58], [44, 42, 24], [16, 44, 52], [38, 40, 46]].map((tint) => [...tint, 255]);
+export const DEAD_TINT = [58, 16, 22, 255];
 export const FONT = '11px system-ui, "Liberation Sans", sans-serif';
 
 /** A restriction is a band under the track. `size` applies to the overview, where they nest. */
@@ -18,9 +22,13 @@ export const BAND_STYLES = [
 
 export const ALARM_STYLE = { label: "Sensor alarm", color: "#e070ff", width: 5, size: 3, mask: ALARM, value: ALARM, dash: [5, 3] };
 
+export const DEAD_STYLE = { label: "No data", color: "#7d5a5e", width: 2, size: 1, mask: DEAD, value: DEAD, dash: [2, 4] };
+export const BORDER_STYLE = { label: "Border", color: "#5ff0ff" };
+
 /** In drawing order. */
 export const TRACK_STYLES = [
-  { label: "Clear", color: "#66768c", width: 2, size: 1, mask: OCCUPIED | UNKNOWN | HELD, value: 0 },
+  { label: "Clear", color: "#66768c", width: 2, size: 1, mask: OCCUPIED | UNKNOWN | HELD | DEAD, value: 0 },
+  DEAD_STYLE,
   { label: "Authority", color: "#35c46f", width: 3, size: 1, mask: OCCUPIED | UNKNOWN | HELD, value: HELD },
   { label: "Occupied", color: "#ff5252", width: 4, size: 1, mask: OCCUPIED | ALARM, value: OCCUPIED },
   ALARM_STYLE,

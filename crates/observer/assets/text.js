@@ -41,6 +41,7 @@ export const TRAIN_STATES = {
   waiting: { label: "Waiting", className: "warning" },
   stopped: { label: "Stopped", className: "critical" },
   silent: { label: "No contact", className: "critical" },
+  unknown: { label: "Unknown", className: "critical" },
 };
 
 export const SENSOR_ALARMS = {
@@ -50,6 +51,9 @@ export const SENSOR_ALARMS = {
   disturbed: "Sensor disturbed",
   silent: "Sensor silent",
 };
+
+/** In a network, a restriction's number is its area times this, plus its identifier there. */
+const RESTRICTIONS_PER_AREA = 2 ** 32;
 
 /** Builds descriptions as lists of strings and links. */
 export class Describer {
@@ -65,7 +69,7 @@ export class Describer {
 
   linkBlock(block) {
     const name = this.layout.blockNames[block];
-    if (name !== null) return createLink("blocks", block, name);
+    if (typeof name === "string") return createLink("blocks", block, name);
     const formerName = this.layout.retiredBlockNames.get(block);
     return formerName === undefined ? "a retired block" : createLink("blocks", block, `${formerName} (retired)`);
   }
@@ -74,13 +78,29 @@ export class Describer {
     return createLink("stations", station, this.layout.stations[station].name);
   }
 
-  linkRestriction(id, label = `restriction ${id}`) {
+  linkArea(area) {
+    return createLink("areas", area, this.layout.areas[area].name);
+  }
+
+  /** Returns -1 in a single cluster. */
+  findBlockArea(block) {
+    return this.layout.areas.findLastIndex((area) => area.first_block <= block);
+  }
+
+  /** The identifier that dispatchers use, and in a network its area. */
+  formatRestriction(id) {
+    const area = this.layout.areas[Math.floor(id / RESTRICTIONS_PER_AREA)];
+    return `${id % RESTRICTIONS_PER_AREA}${area ? ` in ${area.name}` : ""}`;
+  }
+
+  linkRestriction(id, label = `restriction ${this.formatRestriction(id)}`) {
     return createLink("restrictions", id, label);
   }
 
   describeBlock(block) {
     const station = this.blockStations.get(block);
-    return [this.linkBlock(block), ...(station === undefined ? [] : [" in ", this.linkStation(station)])];
+    const area = this.findBlockArea(block);
+    return [this.linkBlock(block), ...(station === undefined ? [] : [" in ", this.linkStation(station)]), ...(area < 0 ? [] : [", ", this.linkArea(area)])];
   }
 
   describeReason(reason) {
@@ -102,6 +122,10 @@ export class Describer {
       case "removed": return ["Removed by dispatchers"];
       case "refused": return [`Its request was refused: ${reason.message}`];
       case "silent": return ["It sends no requests, and keeps its blocks"];
+      case "silent_ahead": return ["Its requests do not reach the next area"];
+      case "other_area": return ["It waits for track in another area"];
+      case "before_dead_area": return ["Its authority ends at the border of ", this.linkArea(reason.area), ", which is not live"];
+      case "in_dead_area": return ["It was last seen in ", this.linkArea(reason.area), ", which is not live"];
       default: return [reason.kind];
     }
   }
@@ -116,7 +140,7 @@ export class Describer {
     if (kind === "stop_train") return ["Stop of ", this.linkTrain(restriction.train, "train")];
     const labels = { closure: "Closure of ", stop_blocks: "Stop in ", speed_limit: `${restriction.speed_kmh} km/h in ` };
     return [
-      labels[kind],
+      labels[kind] ?? `${kind} in `,
       blockCount ? this.linkBlock(restriction.first_block) : "retired blocks",
       ...(blockCount > 1 ? [" ", this.linkRestriction(restriction.id, `+${formatCount(blockCount - 1)}`)] : []),
     ];

@@ -9,7 +9,7 @@
 //! | `http` | Serves the dashboard |
 //!
 //! The viewer reads the log from disk, so slow execution cannot cause a gap in the log.
-//! [`audit`] answers questions about a log offline.
+//! [`audit`] answers questions about a log offline. [`ControlRoom`] joins the observers of a network.
 
 mod activity;
 pub mod audit;
@@ -25,6 +25,7 @@ mod process;
 mod time;
 
 pub use changes::add_stored_changes;
+pub use dashboard::{ControlRoom, ControlRoomOptions};
 pub use evidence::{CertifiedCheckpoint, FinalRun};
 pub use options::ObserverOptions;
 pub use process::run_observer;

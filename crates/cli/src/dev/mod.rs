@@ -15,7 +15,7 @@ use vumara_load::{LoadConfig, LoadGenerator};
 
 pub use self::setup::Arguments;
 use display::Display;
-use observer::Observer;
+use observer::{DashboardProcess, start_dashboard};
 use setup::LocalRailway;
 
 /// Keeps every process far below a limit of 1,024 open files.
@@ -32,16 +32,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     display.print_introduction(&cluster)?;
     let directory = &cluster.directories[0];
     let mut replicas = Replicas::start(&std::env::current_exe()?, &cluster.directories)?;
-    let mut observers = Vec::new();
-    for (directory, &address) in cluster.directories.iter().zip(&cluster.observer_addresses) {
-        observers.push(Observer::start(directory, address)?);
-        let area = (directory
-            .0
-            .file_name()
-            .filter(|_| cluster.network_file.is_some()))
-        .map_or_else(String::new, |name| format!(" of {}", name.display()));
-        display.print_message(&format!("Dashboard{area}: http://{address}/"))?;
-    }
+    let mut observers = start_dashboard(&cluster)?;
+    display.print_message(&format!("Dashboard: http://{}/", cluster.dashboard_address))?;
     let mut generator = LoadGenerator::start(LoadConfig {
         network_file: cluster.network_file.clone(),
         train_count: Some(cluster.train_count),
@@ -88,7 +80,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         for message in replicas
             .restart_exited()?
             .into_iter()
-            .chain(observers.iter_mut().filter_map(Observer::poll_exit))
+            .chain(observers.iter_mut().filter_map(DashboardProcess::poll_exit))
         {
             display.print_message(&message)?;
         }

@@ -44,7 +44,8 @@ pub struct Arguments {
     /// How much faster than real time the trains move
     #[arg(long, value_name = "FACTOR", default_value_t = 5, value_parser = clap::value_parser!(u16).range(1..=1_000))]
     pub(super) motion_speedup: u16,
-    /// The first of 29 consecutive loopback ports per area: 4 for each replica, and then the dashboards'
+    /// The first of consecutive loopback ports: 4 for each replica, the dashboard's, and in a network
+    /// one for each area's observer
     /// [default: any free ones]
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..=65_507))]
     pub(super) base_port: Option<u16>,
@@ -80,8 +81,9 @@ pub struct LocalRailway {
     pub is_new: bool,
     pub train_count: u32,
     pub tick_interval_us: u64,
-    /// By area.
-    pub observer_addresses: Vec<SocketAddr>,
+    pub dashboard_address: SocketAddr,
+    /// Each area's name and observer address. Empty for a single cluster.
+    pub observer_addresses: Vec<(String, SocketAddr)>,
     _ports: PortReservations,
     _lock: File,
 }
@@ -103,13 +105,17 @@ impl LocalRailway {
             true => create_railway(&directory, layout, arguments, &mut ports)?,
             false => reopen_railway(&directory, layout, arguments, &mut ports)?,
         };
-        let observer_addresses = (0..clusters.len()).map(|area| {
-            match area == 0 && arguments.base_port.is_none() && ports.try_reserve(DEFAULT_ADDRESS) {
-                true => Ok(DEFAULT_ADDRESS),
-                false => ports.reserve_address(),
+        let dashboard_address =
+            match arguments.base_port.is_none() && ports.try_reserve(DEFAULT_ADDRESS) {
+                true => DEFAULT_ADDRESS,
+                false => ports.reserve_address()?,
+            };
+        let mut observer_addresses = Vec::new();
+        if network_file.exists() {
+            for area in NetworkConfig::load(&network_file)?.areas {
+                observer_addresses.push((area.name, ports.reserve_address()?));
             }
-        });
-        let observer_addresses = observer_addresses.collect::<Result<_>>()?;
+        }
         let railway_path = directory.0.join(RAILWAY_FILE);
         if !railway_path.exists() {
             write_toml(&railway_path, Visibility::Public, &railway)?;
@@ -125,6 +131,7 @@ impl LocalRailway {
             network_file: network_file.exists().then_some(network_file),
             sensor_count: clusters.iter().map(|it| it.roster.sensor_count).sum(),
             is_new,
+            dashboard_address,
             observer_addresses,
             train_count: railway.train_count,
             _ports: ports,

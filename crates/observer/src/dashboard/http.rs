@@ -1,6 +1,5 @@
-//! Serves the page and its data.
+//! Serves the page, and the data of a [`Site`].
 
-use std::convert::Infallible;
 use std::net::{IpAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,15 +10,12 @@ use hyper::body::{Bytes, Incoming};
 use hyper::http::uri::Authority;
 use hyper::{Method, Request, Response, StatusCode, header};
 use hyper_util::rt::TokioIo;
-use parking_lot::Mutex;
-use serde_json::{Value, json};
+use serde::Serialize;
 use tokio::net::TcpStream;
-use vumara_authority::{BlockId, RestrictionId, TrainId};
 use vumara_service::{Shutdown, accept_connections};
 
-use super::{Dashboard, STALE_AGE_MS};
-
 const MAX_CONNECTION_COUNT: usize = 256;
+const MAX_HANDLER_THREAD_COUNT: usize = 32;
 /// The time allowed for a connection's one request and response.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_HEADER_BYTES: usize = 64 << 10;
@@ -29,10 +25,10 @@ const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
     img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; \
     frame-ancestors 'none'; require-trusted-types-for 'script'";
-const TEXT: &str = "text/plain; charset=utf-8";
+pub const TEXT: &str = "text/plain; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 const JSON: &str = "application/json";
-const BINARY: &str = "application/octet-stream";
+pub const BINARY: &str = "application/octet-stream";
 
 /// Expands to the path, the content type and the content of each of the named scripts.
 macro_rules! include_scripts {
@@ -61,6 +57,7 @@ const DOCUMENTS: &[Asset] = &[
 ];
 const SCRIPTS: &[Asset] = include_scripts!(
     "address",
+    "areas",
     "dom",
     "geometry",
     "labels",
@@ -69,30 +66,52 @@ const SCRIPTS: &[Asset] = include_scripts!(
     "map",
     "painter",
     "panels",
+    "regions",
     "search",
     "selection",
     "styles",
     "text"
 );
 
-type Content = (&'static str, Bytes);
-type Refusal = (StatusCode, String);
+pub type Content = (&'static str, Bytes);
+pub type Refusal = (StatusCode, String);
 
-/// Answers each request from the `dashboard` that is current then.
-pub fn serve_dashboard(
-    dashboard: Arc<Mutex<Arc<Dashboard>>>,
+/// The data behind the page: one observer's, or a network's.
+pub trait Site: Send + Sync + 'static {
+    /// The names that the `Host` header may have, besides `localhost` and IP addresses.
+    fn get_allowed_hosts(&self) -> &[String];
+    /// Identifies the layout. The page combines only responses with equal tags.
+    fn get_layout_tag(&self) -> &str;
+    /// Returns `None` if `path` does not exist. It may block.
+    fn find_content(&self, path: &str) -> Result<Option<Content>, Refusal>;
+}
+
+pub fn encode_json(value: &impl Serialize) -> Content {
+    let bytes = serde_json::to_vec(value).expect("all keys of a response are strings");
+    (JSON, Bytes::from(bytes))
+}
+
+/// Returns the number that follows `prefix` in `path`.
+pub fn parse_index<T: std::str::FromStr>(path: &str, prefix: &str) -> Option<T> {
+    path.strip_prefix(prefix)?.parse().ok()
+}
+
+/// Answers each request from what `get_site` returns then.
+pub fn serve_site<S: Site>(
+    get_site: impl Fn() -> Arc<S> + Clone + Send + Sync + 'static,
     listener: TcpListener,
     shutdown: &Shutdown,
 ) -> Result<()> {
     listener.set_nonblocking(true)?;
     let runtime = tokio::runtime::Builder::new_current_thread()
+        .max_blocking_threads(MAX_HANDLER_THREAD_COUNT)
         .enable_all()
         .build()?;
     runtime.block_on(async {
         tokio::spawn(accept_connections(
             tokio::net::TcpListener::from_std(listener)?,
             MAX_CONNECTION_COUNT,
-            move |stream| serve_connection(stream, Arc::clone(&dashboard)),
+            move |stream| serve_connection(stream, get_site.clone()),
         ));
         while !shutdown.is_requested() {
             tokio::time::sleep(SHUTDOWN_POLL_INTERVAL).await;
@@ -101,10 +120,13 @@ pub fn serve_dashboard(
     })
 }
 
-async fn serve_connection(stream: TcpStream, dashboard: Arc<Mutex<Arc<Dashboard>>>) -> Result<()> {
+async fn serve_connection<S: Site>(
+    stream: TcpStream,
+    get_site: impl Fn() -> Arc<S> + Clone + Send + Sync + 'static,
+) -> Result<()> {
     let service = hyper::service::service_fn(|request| {
-        let dashboard = dashboard.lock().clone();
-        std::future::ready(Ok::<_, Infallible>(build_response(&dashboard, &request)))
+        let get_site = get_site.clone();
+        tokio::task::spawn_blocking(move || build_response(&*get_site(), &request))
     });
     let mut builder = hyper::server::conn::http1::Builder::new();
     builder.keep_alive(false).max_buf_size(MAX_HEADER_BYTES);
@@ -112,8 +134,8 @@ async fn serve_connection(stream: TcpStream, dashboard: Arc<Mutex<Arc<Dashboard>
     Ok(tokio::time::timeout(CONNECTION_TIMEOUT, connection).await??)
 }
 
-fn build_response(dashboard: &Dashboard, request: &Request<Incoming>) -> Response<Full<Bytes>> {
-    let (status, (content_type, body)) = match route_request(dashboard, request) {
+fn build_response(site: &impl Site, request: &Request<Incoming>) -> Response<Full<Bytes>> {
+    let (status, (content_type, body)) = match route_request(site, request) {
         Ok(content) => (StatusCode::OK, content),
         Err((status, message)) => (status, (TEXT, (message + "\n").into())),
     };
@@ -125,7 +147,7 @@ fn build_response(dashboard: &Dashboard, request: &Request<Incoming>) -> Respons
         .header(header::CACHE_CONTROL, "no-store")
         .header(header::ALLOW, "GET, HEAD")
         .header("cross-origin-resource-policy", "same-origin")
-        .header("vumara-layout", &dashboard.layout_tag)
+        .header("vumara-layout", site.get_layout_tag())
         .body(Full::new(body))
         .expect("the headers are printable ASCII")
 }
@@ -144,13 +166,13 @@ fn is_host_allowed(host: &str, allowed_hosts: &[String]) -> bool {
     })
 }
 
-fn route_request(dashboard: &Dashboard, request: &Request<Incoming>) -> Result<Content, Refusal> {
+fn route_request(site: &impl Site, request: &Request<Incoming>) -> Result<Content, Refusal> {
     let host = request
         .headers()
         .get(header::HOST)
         .and_then(|host| host.to_str().ok());
     let host = host.unwrap_or_default();
-    if !is_host_allowed(host, &dashboard.options.allowed_hosts) {
+    if !is_host_allowed(host, site.get_allowed_hosts()) {
         let message = format!("host={host:?} is not allowed: pass its name to --allowed-host");
         return Err((StatusCode::FORBIDDEN, message));
     }
@@ -158,61 +180,9 @@ fn route_request(dashboard: &Dashboard, request: &Request<Incoming>) -> Result<C
         return Err((StatusCode::METHOD_NOT_ALLOWED, "expected GET".into()));
     }
     let path = request.uri().path();
-    let get_frame = || {
-        (dashboard.get_frame()).ok_or((
-            StatusCode::SERVICE_UNAVAILABLE,
-            "no batch has been executed yet".into(),
-        ))
-    };
-    let encode_json = |value: Value| (JSON, value.to_string().into());
-    let parse_index = |prefix| path.strip_prefix(prefix)?.parse::<u32>().ok();
-    let content = match path {
-        "/api/state" => Some(encode_json(dashboard.describe_state())),
-        "/api/map" => Some((BINARY, get_frame()?.map.clone())),
-        "/api/train-names" => Some(encode_json(json!(get_frame()?.list_train_names()))),
-        "/api/geometry" => Some((BINARY, dashboard.geometry.clone())),
-        "/api/block-names" => Some((JSON, dashboard.block_names.clone())),
-        "/api/retired-block-names" => Some((JSON, dashboard.retired_block_names.clone())),
-        "/api/stations" => Some((JSON, dashboard.stations.clone())),
-        "/metrics" => {
-            let fault_margin = dashboard
-                .summary
-                .lock()
-                .as_ref()
-                .map(|summary| summary.fault_margin);
-            let devices = (dashboard.activity.lock()).count_devices(std::time::Instant::now());
-            let text = crate::metrics::encode_metrics(
-                &dashboard.config,
-                &dashboard.follower.lock(),
-                devices,
-                fault_margin,
-            );
-            Some((vumara_service::OPEN_METRICS, text.into()))
-        }
-        "/readyz" => match dashboard.get_age_ms() {
-            Some(0..=STALE_AGE_MS) => Some((TEXT, "ok\n".into())),
-            age_ms => {
-                let age = age_ms.map_or("unknown".into(), |age_ms| age_ms.to_string());
-                return Err((
-                    StatusCode::SERVICE_UNAVAILABLE,
-                    format!("stale: age_ms={age}"),
-                ));
-            }
-        },
-        _ if let Some(index) = parse_index("/api/trains/") => {
-            get_frame()?.describe_train(TrainId(index)).map(encode_json)
-        }
-        _ if let Some(index) = parse_index("/api/blocks/") => {
-            get_frame()?.describe_block(BlockId(index)).map(encode_json)
-        }
-        _ if let Some(id) = parse_index("/api/restrictions/") => get_frame()?
-            .describe_extent(RestrictionId(id))
-            .map(encode_json),
-        _ => (DOCUMENTS
-            .iter()
-            .chain(SCRIPTS)
-            .find(|asset| asset.0 == path))
-        .map(|&(_, content_type, text)| (content_type, text.into())),
+    let content = match (DOCUMENTS.iter().chain(SCRIPTS)).find(|asset| asset.0 == path) {
+        Some(&(_, content_type, text)) => Some((content_type, text.into())),
+        None => site.find_content(path)?,
     };
     content.ok_or_else(|| {
         (

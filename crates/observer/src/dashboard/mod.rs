@@ -3,23 +3,24 @@
 mod clock;
 mod frame;
 mod http;
+mod interface;
+mod map_layout;
+mod network;
 mod queue;
 mod refusals;
+mod routes;
 mod trains;
 mod viewer;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::Result;
-use hyper::body::Bytes;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use vumara_authority::{Configuration, Layout};
 use vumara_change::PublishedChange;
 use vumara_config::ClusterConfig;
-use vumara_layout::escape_invisible;
 use vumara_protocol::Digest;
 use vumara_service::ClusterSummary;
 
@@ -28,12 +29,17 @@ use crate::activity::ActivityCounter;
 use crate::follower::FollowerStatus;
 use crate::time::read_unix_time_ms;
 use frame::Frame;
-pub use http::serve_dashboard;
+use map_layout::{LayoutResponses, MapLayout};
+pub use network::{ControlRoom, ControlRoomOptions};
+pub use routes::serve_dashboard;
 pub use viewer::run_viewer;
 
 /// Data that is older is stale. Polling alone makes it up to about 1 s old in a browser.
 const STALE_AGE_MS: u64 = 3_000;
 const MAX_LISTED_GAP_COUNT: usize = 10;
+/// The longest list in a response. Each list comes with its full count.
+const MAX_LIST_LENGTH: usize = 100;
+const MAX_LISTED_RESTRICTION_COUNT: usize = 1_000;
 
 #[derive(Default)]
 struct View {
@@ -64,10 +70,7 @@ pub struct Dashboard {
     options: ObserverOptions,
     view: Mutex<View>,
     activity: Mutex<ActivityCounter>,
-    geometry: Bytes,
-    block_names: Bytes,
-    retired_block_names: Bytes,
-    stations: Bytes,
+    layout_responses: LayoutResponses,
 }
 
 impl Dashboard {
@@ -90,17 +93,12 @@ impl Dashboard {
             Some(unpublished) => unpublished,
             None => (known_number, config.load_known_layout()?),
         };
-        let names: Vec<_> = layout
-            .blocks()
-            .map(|block| {
-                (!layout.is_retired(block)).then(|| escape_invisible(layout.block_name(block)))
-            })
-            .collect();
         let initial_configuration = match config.number().max(layout_number) {
             0 => config.to_authority_configuration(layout.clone()),
             _ => config.load_initial_configuration()?,
         };
-        let retired_names = list_retired_names(config, &initial_configuration.layout, &layout);
+        let layout_responses = MapLayout::new(config, &initial_configuration.layout, &layout)
+            .encode_responses(&json!({ "areas": [], "borders": [] }));
         let layout_tag = format!("{cluster_id}-{epoch}-{}", Digest(layout.digest()));
         // The page keeps its data while the threads restart, unless its layout is outdated.
         let frame = (previous.filter(|it| it.layout_tag == layout_tag))
@@ -114,10 +112,7 @@ impl Dashboard {
             options: options.clone(),
             view: Mutex::new(View { frame, error: None }),
             activity: Mutex::new(ActivityCounter::new(config)),
-            geometry: encode_geometry(&layout).into(),
-            block_names: serde_json::to_vec(&names)?.into(),
-            retired_block_names: retired_names.to_string().into(),
-            stations: list_stations(&layout).to_string().into(),
+            layout_responses,
             executed_changes: Mutex::default(),
             unpublished_layout: Mutex::default(),
             layout_number,
@@ -143,8 +138,9 @@ impl Dashboard {
         Some(batch_age_ms.max(built_at.elapsed().as_millis() as u64))
     }
 
-    fn describe_state(&self) -> Value {
-        let age_ms = self.get_age_ms();
+    /// Returns the state of the cluster and the observer, and a frame that is at most `age_ms` old.
+    fn describe_health(&self) -> (Value, Option<Arc<Frame>>) {
+        let (age_ms, frame) = (self.get_age_ms(), self.get_frame());
         let FollowerStatus { log, sources, .. } = self.follower.lock().clone();
         let summary = self.summary.lock().clone();
         let replicas = summary.iter().flat_map(|summary| &summary.replicas);
@@ -168,7 +164,7 @@ impl Dashboard {
             })
             .collect();
         let error = log.fork.clone().or_else(|| self.view.lock().error.clone());
-        json!({
+        let health = json!({
             "cluster_id": self.config.cluster_id,
             "epoch": self.config.epoch,
             "layout_digest": Digest(self.layout.digest()),
@@ -185,49 +181,11 @@ impl Dashboard {
                 "gap_count": log.gaps.len(),
                 "gaps": log.gaps[log.gaps.len().saturating_sub(MAX_LISTED_GAP_COUNT)..],
             },
-            "railway": self.get_frame().map(|frame| frame.overview.clone()),
-        })
+        });
+        (health, frame)
     }
 }
 
-/// The index and former name of each retired block of `layout`, as far as `config` has its change.
-fn list_retired_names(config: &ClusterConfig, initial_layout: &Layout, layout: &Layout) -> Value {
-    let changes = (config.published_changes().iter()).map_while(|change| change.layout.as_ref());
-    let added_names = changes
-        .flat_map(|change| &change.added_blocks)
-        .map(|block| block.name.as_str());
-    let initial_names = (initial_layout.blocks()).map(|block| initial_layout.block_name(block));
-    (layout.blocks().zip(initial_names.chain(added_names)))
-        .filter(|&(block, _)| layout.is_retired(block))
-        .map(|(block, name)| json!([block, escape_invisible(name)]))
-        .collect()
-}
-
-/// Each station's name and blocks, in order of name.
-fn list_stations(layout: &Layout) -> Value {
-    let mut stations: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for block in layout.blocks() {
-        if let Some(name) = layout.block_station(block) {
-            stations.entry(name).or_default().push(block);
-        }
-    }
-    (stations.into_iter())
-        .map(|(name, blocks)| json!({ "name": name, "blocks": blocks }))
-        .collect()
-}
-
-/// Little-endian words: the link count, each link's block, the index of each link's first point, the
-/// point count, and `x` and `y` of each point of the even segments, in signed layout decimetres.
-fn encode_geometry(layout: &Layout) -> Vec<u8> {
-    let (mut blocks, mut point_starts, mut coordinates) = (Vec::new(), vec![0], Vec::new());
-    for segment in layout.segments().step_by(2) {
-        blocks.push(layout.segment_block(segment).0);
-        for point in layout.segment_polyline(segment) {
-            let to_word = |value_m: f64| ((value_m * 10.0).round() as i32).cast_unsigned();
-            coordinates.extend([point.x_m, point.y_m].map(to_word));
-        }
-        point_starts.push(coordinates.len() as u32 / 2);
-    }
-    let words = [vec![blocks.len() as u32], blocks, point_starts, coordinates].concat();
-    words.into_iter().flat_map(u32::to_le_bytes).collect()
+fn limit_list<T>(items: &[T]) -> &[T] {
+    &items[..items.len().min(MAX_LIST_LENGTH)]
 }

@@ -1,6 +1,7 @@
 //! The railway's state after one batch.
 
 mod alarms;
+mod export;
 mod occupancies;
 mod responses;
 
@@ -9,7 +10,6 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use hyper::body::Bytes;
-use serde::Serialize;
 use serde_json::Value;
 use vumara_authority::{
     BlockId, BlockRecord, ClaimKind, Configuration, Detection, Encoding, Holder, Layout, Outcome,
@@ -23,18 +23,13 @@ use vumara_protocol::{BatchId, DeviceClass};
 use super::clock::ClockSamples;
 use super::queue::Queues;
 use super::refusals::RefusedSegments;
-use super::trains::{Reason, Since, TrainCondition, find_cycles, find_front};
+use super::trains::{Dependency, Reason, Since, TrainCondition, TrainGraph, TrainNode, find_front};
 pub use occupancies::OccupancyTracker;
 
-/// A train that has waited in one block for this long is taken to have reached its end.
-const HALT_DELAY_MS: u64 = 60_000;
-
-#[derive(Serialize)]
 struct TrainView {
     train: TrainId,
     /// With invisible characters escaped, like a restriction's `reason`.
     name: Option<String>,
-    #[serde(flatten)]
     condition: TrainCondition,
     /// The segment with the train's front, as far as the sensors tell.
     front: Option<SegmentId>,
@@ -46,8 +41,14 @@ struct TrainView {
     /// The batch time of `reply`.
     last_answer_ms: Option<u64>,
     /// The reply to its last request, if the observer has seen it.
-    #[serde(skip)]
     reply: Option<TrainReply>,
+}
+
+impl TrainView {
+    /// A train that holds nothing here, and is obstructed, waits at a border.
+    fn is_standing(condition: &TrainCondition, front: Option<SegmentId>) -> bool {
+        condition.state.is_standing() || (front.is_none() && condition.obstruction.is_some())
+    }
 }
 
 pub struct Frame {
@@ -65,7 +66,7 @@ pub struct Frame {
     /// The last batch time at which each block was occupied ahead of its train.
     occupied_ahead_at_ms: BTreeMap<BlockId, u64>,
     trains: Vec<TrainView>,
-    cycles: Vec<Vec<TrainId>>,
+    graph: TrainGraph,
 }
 
 impl Frame {
@@ -108,7 +109,7 @@ impl Frame {
             report_max_age_ms: configuration.parameters.report_max_age_ms,
             holders,
             trains: Vec::new(),
-            cycles: Vec::new(),
+            graph: TrainGraph::default(),
         };
         frame.trains = (0..configuration.train_count)
             .map(|index| {
@@ -121,8 +122,8 @@ impl Frame {
                 )
             })
             .collect::<Result<_>>()?;
-        let awaited = (frame.trains.iter()).map(|view| frame.find_blocking_train(view));
-        frame.cycles = find_cycles(&Vec::from_iter(awaited));
+        let nodes = frame.trains.iter().map(|view| frame.build_node(view));
+        frame.graph = TrainGraph::new(nodes.collect(), frame.batch.time_ms);
         frame.occupied_ahead_at_ms = frame.collect_occupancies_ahead(previous, tracker);
         let alarms = frame.list_alarms();
         frame.map = frame.encode_map(&alarms).into();
@@ -161,7 +162,7 @@ impl Frame {
             TrainCondition::classify(configuration, record, reply.as_ref().zip(age_ms));
         let holds_stopped_block =
             (reply.iter().flat_map(|reply| &reply.authority)).any(|held| held.is_stopped);
-        condition.reason = condition.reason.map(|reason| match reason {
+        let explain_reason = |reason| match reason {
             Reason::Held { block, holder } => self.explain_held_block(train, block, holder),
             Reason::Closed { restriction, .. }
                 if holds_stopped_block && !self.is_closure(restriction) =>
@@ -175,28 +176,19 @@ impl Frame {
                     .filter(|&block| self.layout.is_retired(block)),
             },
             reason => reason,
-        });
-        condition.awaited_block = condition.awaited_block.and_then(|(block, holder)| {
-            match self.explain_held_block(train, block, holder) {
-                Reason::Held {
-                    holder: awaited, ..
-                }
-                | Reason::Queued { train: awaited, .. }
-                | Reason::Yielding {
-                    leader: Some(awaited),
-                    ..
-                } => Some((block, awaited)),
-                _ => None,
-            }
-        });
+        };
+        condition.reason = condition.reason.map(explain_reason);
+        condition.obstruction = condition.obstruction.map(explain_reason);
         let position = find_front(
             (record.path.iter())
                 .map(|&segment| self.get_detection(self.layout.segment_block(segment))),
         );
         let front = record.path.get(position.index).copied();
         let unchanged = previous_view.filter(|view| {
-            (view.condition.state.is_standing(), view.front)
-                == (condition.state.is_standing(), front)
+            (
+                TrainView::is_standing(&view.condition, view.front),
+                view.front,
+            ) == (TrainView::is_standing(&condition, front), front)
         });
         let new_since = Since::new(
             self.batch.time_ms,
@@ -280,22 +272,36 @@ impl Frame {
         }
     }
 
-    /// Returns the train that `view` waits for, unless that one may yet clear the block by moving
-    /// to the end of its own authority. Two trains that enter a passing loop are no deadlock.
-    fn find_blocking_train(&self, view: &TrainView) -> Option<TrainId> {
-        let (block, holder) = view.condition.awaited_block?;
-        let claim = self.holders[block.index()].and_then(|holder| holder.claim);
-        match self.explain_held_block(view.train, block, holder) {
-            Reason::Yielding { leader, .. } => return leader,
-            Reason::Held { .. } if claim != Some(ClaimKind::Withheld) => {}
+    /// Returns the train that `reason` makes a train wait for, and that wait if it does not expire.
+    fn find_awaited_train(&self, reason: Option<&Reason>) -> (Option<TrainId>, Option<Dependency>) {
+        let is_withheld = |block: BlockId| {
+            self.holders[block.index()].is_some_and(|it| it.claim == Some(ClaimKind::Withheld))
+        };
+        let (train, block) = match reason {
+            Some(&Reason::Yielding {
+                leader: Some(leader),
+                ..
+            }) => (leader, None),
+            Some(&Reason::Held { block, holder }) if !is_withheld(block) => (holder, Some(block)),
             // A withholding and a ticket's claim expire, so a wait for either is in no cycle.
-            _ => return None,
+            _ => return (reason.and_then(Reason::get_named_train), None),
+        };
+        (Some(train), Some(Dependency { train, block }))
+    }
+
+    fn build_node(&self, view: &TrainView) -> TrainNode {
+        let condition = &view.condition;
+        let wait_reason = condition.awaited_block.and(condition.obstruction.as_ref());
+        let (awaited_train, dependency) = self.find_awaited_train(wait_reason);
+        TrainNode {
+            state: condition.state,
+            since_ms: view.since.time_ms,
+            front: view.front,
+            front_block: view.front.map(|front| self.layout.segment_block(front)),
+            named_train: condition.reason.as_ref().and_then(Reason::get_named_train),
+            awaited_train,
+            dependency,
         }
-        let holder = &self.trains[holder.0 as usize];
-        let is_front_block =
-            holder.front.map(|front| self.layout.segment_block(front)) == Some(block);
-        let has_halted = self.batch.time_ms.saturating_sub(holder.since.time_ms) >= HALT_DELAY_MS;
-        (is_front_block || has_halted).then_some(holder.train)
     }
 }
 

@@ -1,7 +1,5 @@
 //! A frame in the forms that the page requests.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
-
 use serde_json::{Value, json};
 use vumara_authority::{
     BlockId, BlockRecord, Recovery, Restriction, RestrictionId, RestrictionRecord, TrainId,
@@ -12,20 +10,10 @@ use vumara_layout::{list_removed_blocks, list_successors};
 use super::alarms::SensorAlarm;
 use super::{Frame, escape_text};
 use crate::audit::get_restricted_blocks;
-use crate::dashboard::trains::{Reason, TrainState, list_speed_limits};
-
-// The bits of a block on the map. `assets/painter.js` relies on the values.
-const OCCUPIED: u8 = 1;
-const UNKNOWN: u8 = 1 << 1;
-const HELD: u8 = 1 << 2;
-const CLOSED: u8 = 1 << 3;
-const STOPPED: u8 = 1 << 4;
-const SPEED_LIMITED: u8 = 1 << 5;
-const ALARM: u8 = 1 << 6;
-
-/// The longest list in a response. Each list comes with its full count.
-const MAX_LIST_LENGTH: usize = 100;
-const MAX_LISTED_RESTRICTION_COUNT: usize = 1_000;
+use crate::dashboard::interface::{
+    ALARM, CLOSED, HELD, OCCUPIED, SPEED_LIMITED, STOPPED, UNKNOWN, hash_names,
+};
+use crate::dashboard::{MAX_LIST_LENGTH, MAX_LISTED_RESTRICTION_COUNT, limit_list};
 
 /// The order of the list of restrictions.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,13 +35,7 @@ impl Urgency {
 
 impl Frame {
     pub(super) fn encode_map(&self, alarms: &[(SensorAlarm, BlockId)]) -> Vec<u8> {
-        let mut bytes: Vec<u8> = (self.trains.iter())
-            .map(|view| {
-                view.front
-                    .map_or(0, |front| front.0 << 3 | view.condition.state as u32)
-            })
-            .flat_map(u32::to_le_bytes)
-            .collect();
+        let mut bytes = self.graph.encode_positions();
         let blocks_offset = bytes.len();
         bytes.extend(
             self.snapshot
@@ -87,22 +69,6 @@ impl Frame {
     }
 
     pub(super) fn build_overview(&self, alarms: &[(SensorAlarm, BlockId)]) -> Value {
-        let count_trains = |state| {
-            self.trains
-                .iter()
-                .filter(|view| view.condition.state == state)
-                .count()
-        };
-        let mut standing: Vec<_> = (self.trains.iter())
-            .filter(|view| view.condition.state.is_standing())
-            .collect();
-        standing.sort_by_key(|view| {
-            (
-                view.condition.state != TrainState::Silent,
-                view.since.time_ms,
-            )
-        });
-        let cycles = &self.cycles;
         let restrictions = &self.snapshot.restrictions;
         let mut listed = Vec::from_iter(
             (restrictions.iter()).map(|record| (Urgency::new(self.evaluate_track(record)), record)),
@@ -110,20 +76,13 @@ impl Frame {
         listed.sort_by_key(|&(urgency, _)| urgency);
         let count_closures = |expected| listed.iter().filter(|it| it.0 == expected).count();
         let is_stop_all = |record: &&RestrictionRecord| record.restriction == Restriction::StopAll;
-        let mut names_hasher = DefaultHasher::new();
-        self.list_train_names().hash(&mut names_hasher);
-        json!({
-            "train_count": self.trains.len(),
-            "train_names_hash": names_hasher.finish().to_string(),
+        let mut overview = self
+            .graph
+            .build_overview(|train| json!(self.summarize_train(train)));
+        let fields = json!({
+            "train_names_hash": hash_names(&self.list_train_names()),
             "height": self.batch.height,
             "time_ms": self.batch.time_ms,
-            "running_count": count_trains(TrainState::Running),
-            "waiting_count": count_trains(TrainState::Waiting),
-            "stopped_count": count_trains(TrainState::Stopped),
-            "silent_count": count_trains(TrainState::Silent),
-            "standing": limit_list(&standing),
-            "cycle_count": cycles.len(),
-            "cycles": limit_list(cycles),
             "alarm_count": alarms.len(),
             "alarms": Vec::from_iter(limit_list(alarms).iter().map(|(kind, block)| json!({ "kind": kind, "block": block }))),
             "restriction_count": restrictions.len(),
@@ -131,7 +90,11 @@ impl Frame {
             "held_closure_count": count_closures(Urgency::HeldClosure),
             "restrictions": Vec::from_iter(listed.iter().take(MAX_LISTED_RESTRICTION_COUNT).map(|(_, record)| self.describe_restriction(record))),
             "stop_all": restrictions.iter().find(is_stop_all).map(|record| record.id),
-        })
+        });
+        for (key, value) in fields.as_object().into_iter().flatten() {
+            overview[key] = value.clone();
+        }
+        overview
     }
 
     /// Returns each named train's index and name, for the search.
@@ -173,27 +136,12 @@ impl Frame {
 
     /// Describes a train, and the chain of trains that it waits for.
     pub fn describe_train(&self, train: TrainId) -> Option<Value> {
-        let mut chain = vec![self.trains.get(train.0 as usize)?];
-        let mut next = match chain[0].condition.reason {
-            Some(Reason::Held { holder, .. } | Reason::Queued { train: holder, .. }) => {
-                Some(holder)
-            }
-            _ => chain[0].condition.awaited_block.map(|(_, holder)| holder),
-        };
-        while let Some(awaited) = next
-            && chain.len() < MAX_LIST_LENGTH
-            && chain.iter().all(|view| view.train != awaited)
-        {
-            let view = &self.trains[awaited.0 as usize];
-            chain.push(view);
-            next = view.condition.awaited_block.map(|(_, holder)| holder);
-        }
-        let last_train = chain[chain.len() - 1].train;
-        let is_cycle = self.cycles.iter().any(|cycle| cycle.contains(&last_train));
+        let (chain, is_cycle) = self.graph.list_chain(train)?;
+        let view = &self.trains[train.0 as usize];
         let record = &self.snapshot.trains[train.0 as usize];
         let authority_ahead_m: u64 = (record.path.iter())
-            .take(chain[0].condition.permitted_count)
-            .skip_while(|&&segment| Some(segment) != chain[0].front)
+            .take(view.condition.permitted_count)
+            .skip_while(|&&segment| Some(segment) != view.front)
             .skip(1)
             .map(|&segment| {
                 self.layout
@@ -201,17 +149,15 @@ impl Frame {
             })
             .map(u64::from)
             .sum();
-        Some(json!({
-            "chain": chain,
-            "is_cycle": is_cycle,
-            "path": record.path,
-            "awaited_blocks": self.queues.get_blocks(train),
-            "yield_order": self.find_yield_order(train),
-            "permit": record.permit,
-            "passages": Vec::from_iter(self.snapshot.passages.iter().filter(|passage| passage.train == train)),
-            "authority_ahead_m": authority_ahead_m,
-            "speed_limits": Vec::from_iter(chain[0].reply.iter().flat_map(|reply| list_speed_limits(&self.layout, reply))),
-        }))
+        let mut description = json!(self.collect_details(train));
+        description["chain"] = chain
+            .iter()
+            .map(|&it| json!(self.summarize_train(it)))
+            .collect();
+        description["is_cycle"] = json!(is_cycle);
+        description["path"] = json!(record.path);
+        description["authority_ahead_m"] = json!(authority_ahead_m);
+        Some(description)
     }
 
     pub fn describe_block(&self, block: BlockId) -> Option<Value> {
@@ -251,8 +197,4 @@ impl Frame {
             "restrictions": Vec::from_iter(restrictions.map(|record| self.describe_restriction(record))),
         }))
     }
-}
-
-fn limit_list<T>(items: &[T]) -> &[T] {
-    &items[..items.len().min(MAX_LIST_LENGTH)]
 }

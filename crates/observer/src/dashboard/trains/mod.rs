@@ -1,34 +1,40 @@
 //! Why each train waits, and for whom.
 
+mod graph;
 #[cfg(test)]
 mod tests;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use vumara_authority::{
-    BlockId, Configuration, Detection, HeldBlock, Layout, Obstacle, Outcome, RequestRefusal,
-    RestrictionId, TrainId, TrainRecord, TrainReply, TrainStatus,
+    AuthorityEnd, BlockId, Configuration, Detection, HeldBlock, Layout, Obstacle, Outcome,
+    RequestRefusal, RestrictionId, SegmentId, TrainId, TrainRecord, TrainReply, TrainStatus,
 };
 
-/// A train's state on the map. `assets/painter.js` relies on the values.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub use graph::{Dependency, TrainGraph, TrainNode};
+
+/// A train's state on the map. `assets/styles.js` relies on the values.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TrainState {
+    #[default]
     Unregistered = 0,
     Running = 1,
     Waiting = 2,
     Stopped = 3,
     Silent = 4,
+    /// Only a dead area of a network had its position. It is not on the map.
+    Unknown = 5,
 }
 
 impl TrainState {
     /// A change between two standing states, as by a stop order, continues a train's waiting time.
     pub fn is_standing(self) -> bool {
-        !matches!(self, Self::Unregistered | Self::Running)
+        matches!(self, Self::Waiting | Self::Stopped | Self::Silent)
     }
 }
 
 /// The start of a duration.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Since {
     pub time_ms: u64,
     /// Otherwise the true start may be earlier, and the duration is a lower bound.
@@ -115,6 +121,8 @@ pub enum Reason {
     StopOrder {
         restriction: RestrictionId,
     },
+    /// The blocks of this area are free, but the next mark also needs those of another (rule 29).
+    OtherArea,
     Removing,
     Removed,
     Refused {
@@ -124,13 +132,24 @@ pub enum Reason {
     Silent,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+impl Reason {
+    /// Returns the train that holds the awaited block, or precedes in its queue.
+    pub fn get_named_train(&self) -> Option<TrainId> {
+        match *self {
+            Self::Held { holder: train, .. } | Self::Queued { train, .. } => Some(train),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TrainCondition {
     pub state: TrainState,
     pub reason: Option<Reason>,
     /// The block right ahead, and the train for which it is `Held`. A stop order hides it from `reason`, but ends no wait.
-    #[serde(skip)]
     pub awaited_block: Option<(BlockId, TrainId)>,
+    /// Why its request was not granted in full, even if it holds nothing here or is stopped.
+    pub obstruction: Option<Reason>,
     /// How many held blocks, from the rear, the last reply lets it use. It is 0 if it must not move.
     pub permitted_count: usize,
 }
@@ -158,7 +177,7 @@ impl TrainCondition {
         });
         let (state, reason) = match (record.status, reply) {
             (TrainStatus::Removed, _) => (Unregistered, Some(Reason::Removed)),
-            _ if record.path.is_empty() => (Unregistered, refusal),
+            _ if record.path.is_empty() => (Unregistered, refusal.clone()),
             (TrainStatus::Removing { .. }, _) => (Stopped, Some(Reason::Removing)),
             (_, None) => (Silent, Some(Reason::Silent)),
             (
@@ -168,7 +187,7 @@ impl TrainCondition {
                     ..
                 }),
             ) => (Stopped, Some(Reason::StopOrder { restriction })),
-            _ if refusal.is_some() => (Waiting, refusal),
+            _ if refusal.is_some() => (Waiting, refusal.clone()),
             (_, Some(reply)) => match find_limit(configuration, reply, true) {
                 (reason @ Some(Reason::BlockStopped { .. }), true) => (Stopped, reason),
                 (reason @ Some(_), true) => (Waiting, reason),
@@ -184,7 +203,10 @@ impl TrainCondition {
             state,
             reason,
             awaited_block,
-            permitted_count: reply.map_or(0, count_permitted_blocks),
+            obstruction: reply
+                .and_then(|reply| refusal.or_else(|| find_obstruction(reply.outcome))),
+            permitted_count: (reply.filter(|reply| reply.stop_order.is_none()))
+                .map_or(0, |reply| count_permitted_blocks(&reply.authority)),
         }
     }
 }
@@ -226,15 +248,15 @@ pub fn iter_occupancies_ahead(
         .filter_map(|(index, detection)| (detection == Detection::Occupied).then_some(index))
 }
 
-fn find_front_index(reply: &TrainReply) -> usize {
-    find_front(reply.authority.iter().map(|held| held.detection)).index
+fn find_front_index(authority: &[HeldBlock]) -> usize {
+    find_front(authority.iter().map(|held| held.detection)).index
 }
 
-/// Returns the first held block that rule 12 keeps the train from, and its index. Stops on blocks
+/// Returns the index of the first held block that rule 12 keeps the train from. Stops on blocks
 /// count only if `obeys_stops`.
-fn find_unusable_block(reply: &TrainReply, obeys_stops: bool) -> Option<(usize, &HeldBlock)> {
-    let front_index = find_front_index(reply);
-    reply.authority.iter().enumerate().find(|&(index, held)| {
+fn find_unusable_index(authority: &[HeldBlock], obeys_stops: bool) -> Option<usize> {
+    let front_index = find_front_index(authority);
+    authority.iter().enumerate().position(|(index, held)| {
         let is_clear = held.detection == Detection::Clear;
         let is_behind = index < front_index && is_clear;
         (obeys_stops && held.is_stopped && !is_behind)
@@ -242,13 +264,28 @@ fn find_unusable_block(reply: &TrainReply, obeys_stops: bool) -> Option<(usize, 
     })
 }
 
-fn count_permitted_blocks(reply: &TrainReply) -> usize {
-    match find_unusable_block(reply, true) {
-        _ if reply.stop_order.is_some() => 0,
-        Some((index, _)) if index <= find_front_index(reply) => 0,
-        Some((index, _)) => index,
-        None => reply.authority.len(),
+pub fn count_permitted_blocks(authority: &[HeldBlock]) -> usize {
+    match find_unusable_index(authority, true) {
+        Some(index) if index <= find_front_index(authority) => 0,
+        Some(index) => index,
+        None => authority.len(),
     }
+}
+
+/// Returns the first obstacle among the held blocks, and whether no usable block lies before it.
+pub fn find_held_limit(
+    authority: &[HeldBlock],
+    get_block: impl Fn(SegmentId) -> BlockId,
+    obeys_stops: bool,
+) -> Option<(Reason, bool)> {
+    let index = find_unusable_index(authority, obeys_stops)?;
+    let (held, block) = (&authority[index], get_block(authority[index].segment));
+    let reason = match held.detection {
+        _ if obeys_stops && held.is_stopped => Reason::BlockStopped { block },
+        Detection::Occupied => Reason::Occupied { block },
+        _ => Reason::Unknown { block },
+    };
+    Some((reason, index <= find_front_index(authority) + 1))
 }
 
 /// Returns the first obstacle ahead of the train, and whether no usable block lies before it.
@@ -257,20 +294,20 @@ fn find_limit(
     reply: &TrainReply,
     obeys_stops: bool,
 ) -> (Option<Reason>, bool) {
-    let front_index = find_front_index(reply);
-    if let Some((index, held)) = find_unusable_block(reply, obeys_stops) {
-        let block = configuration.layout.segment_block(held.segment);
-        let reason = match held.detection {
-            _ if obeys_stops && held.is_stopped => Reason::BlockStopped { block },
-            Detection::Occupied => Reason::Occupied { block },
-            _ => Reason::Unknown { block },
-        };
-        return (Some(reason), index <= front_index + 1);
+    let get_block = |segment| configuration.layout.segment_block(segment);
+    if let Some((reason, is_next)) = find_held_limit(&reply.authority, get_block, obeys_stops) {
+        return (Some(reason), is_next);
     }
-    let Some((block, obstacle)) = reply.outcome.get_obstruction() else {
-        return (None, false);
-    };
-    let reason = match obstacle {
+    let is_next = find_front_index(&reply.authority) + 1 >= reply.authority.len();
+    (find_obstruction(reply.outcome), is_next)
+}
+
+fn find_obstruction(outcome: Outcome) -> Option<Reason> {
+    if outcome == Outcome::Accepted(AuthorityEnd::Ready) {
+        return Some(Reason::OtherArea);
+    }
+    let (block, obstacle) = outcome.get_obstruction()?;
+    Some(match obstacle {
         Obstacle::Held {
             holder: TrainId::RECALL,
         } => Reason::Recalled { block },
@@ -282,12 +319,11 @@ fn find_limit(
         Obstacle::Occupied => Reason::Occupied { block },
         Obstacle::Unknown => Reason::Unknown { block },
         Obstacle::AwaitingClear => Reason::AwaitingClear { block },
-    };
-    (Some(reason), front_index + 1 >= reply.authority.len())
+    })
 }
 
 /// Returns every cycle of the graph in which train `index` waits for `awaited[index]`.
-pub fn find_cycles(awaited: &[Option<TrainId>]) -> Vec<Vec<TrainId>> {
+fn find_cycles(awaited: &[Option<TrainId>]) -> Vec<Vec<TrainId>> {
     let mut is_visited = vec![false; awaited.len()];
     let (mut cycles, mut chain) = (Vec::new(), Vec::new());
     for first in (0..awaited.len() as u32).map(TrainId) {

@@ -1,0 +1,248 @@
+//! One train, from what each area knows of it.
+
+use serde_json::{Value, json};
+use vumara_authority::{Detection, HeldBlock, SegmentId};
+
+use super::joined_layout::JoinedLayout;
+use crate::dashboard::interface::{DEAD, OCCUPIED, Obstruction, TrainPart, TrainSummary, UNKNOWN};
+use crate::dashboard::trains::{
+    Dependency, Reason, TrainNode, TrainState, count_permitted_blocks, find_front, find_held_limit,
+};
+
+/// An area's index, and its part of a train.
+pub type AreaPart<'a> = (usize, &'a TrainPart);
+
+/// All identifiers are joined ones.
+#[derive(Default)]
+pub struct JoinedTrain {
+    pub summary: TrainSummary,
+    pub node: TrainNode,
+    pub path: Vec<SegmentId>,
+}
+
+pub struct TrainJoiner<'a> {
+    pub layout: &'a JoinedLayout,
+    /// By joined block.
+    pub block_flags: &'a [u8],
+    /// By area.
+    pub is_live: &'a [bool],
+}
+
+impl TrainJoiner<'_> {
+    /// `parts` are those of the live areas. `dead_area` is one that last had the train's position.
+    pub fn join_train(&self, parts: &[AreaPart<'_>], dead_area: Option<usize>) -> JoinedTrain {
+        let (authority, connected_count) = self.join_authority(parts);
+        let path = Vec::from_iter(authority.iter().map(|held| held.segment));
+        let authority = &authority[..connected_count];
+        let entry = (authority.first()).and_then(|held| self.layout.find_entry(held.segment));
+        let dead_area = dead_area.or(entry.map(|it| it.neighbour).filter(|&it| !self.is_live[it]));
+        // It may hold blocks in a live area before it has left the dead one.
+        let is_undetected = authority.iter().all(|it| it.detection == Detection::Clear);
+        let mut train = match authority.is_empty() || (is_undetected && dead_area.is_some()) {
+            true => self.describe_absent_train(parts, dead_area),
+            false => self.describe_present_train(parts, authority),
+        };
+        let TrainSummary {
+            state,
+            since,
+            front,
+            ..
+        } = train.summary;
+        (train.node.state, train.node.since_ms, train.path) = (state, since.time_ms, path);
+        (train.node.front, train.node.front_block) =
+            (front, front.map(|it| self.layout.get_block(it)));
+        train
+    }
+
+    fn describe_absent_train(
+        &self,
+        parts: &[AreaPart<'_>],
+        dead_area: Option<usize>,
+    ) -> JoinedTrain {
+        let mut train = JoinedTrain::default();
+        if let Some(area) = dead_area {
+            train.summary.state = TrainState::Unknown;
+            train.summary.reason = Some(json!({ "kind": "in_dead_area", "area": area }));
+        } else {
+            train.summary.reason = parts.iter().find_map(|&part| self.translate_reason(part));
+        }
+        train
+    }
+
+    fn translate_reason(&self, (area, part): AreaPart<'_>) -> Option<Value> {
+        Some(
+            self.layout
+                .translate_value(area, part.summary.reason.as_ref()?),
+        )
+    }
+
+    /// Returns all held blocks, and how many of them form the connected path that has the train.
+    /// The others follow it: they lie beyond a dead area, or their release is pending.
+    fn join_authority(&self, parts: &[AreaPart<'_>]) -> (Vec<HeldBlock>, usize) {
+        let layout = self.layout;
+        let mut runs: Vec<Vec<HeldBlock>> = Vec::new();
+        for &(area, part) in parts {
+            let blocks = Vec::from_iter(
+                part.path
+                    .iter()
+                    .map(|it| self.describe_block(area, part, it)),
+            );
+            let is_connected =
+                |held: &HeldBlock, _: &HeldBlock| layout.find_exit(held.segment).is_none();
+            runs.extend(blocks.chunk_by(is_connected).map(<[_]>::to_vec));
+        }
+        let is_continued_by = |run: &[HeldBlock], next: &[HeldBlock]| {
+            let exit = layout.find_exit(run[run.len() - 1].segment);
+            (exit.zip(layout.find_entry(next[0].segment))).is_some_and(|(exit, entry)| {
+                exit.border == entry.border && exit.neighbour != entry.neighbour
+            })
+        };
+        let mut index = 0;
+        while index < runs.len() {
+            let is_next =
+                |other: usize| other != index && is_continued_by(&runs[index], &runs[other]);
+            let Some(next_index) = (0..runs.len()).find(|&other| is_next(other)) else {
+                index += 1;
+                continue;
+            };
+            let next = runs.remove(next_index);
+            index -= usize::from(next_index < index);
+            runs[index].extend(next);
+        }
+        runs.sort_by_key(|run| !run.iter().any(|held| held.detection == Detection::Occupied));
+        (runs.concat(), runs.first().map_or(0, Vec::len))
+    }
+
+    fn describe_block(&self, area: usize, part: &TrainPart, segment: &SegmentId) -> HeldBlock {
+        let joined_segment = self.layout.to_joined_segment(area, *segment);
+        let flags = self.block_flags[self.layout.get_block(joined_segment).index()];
+        HeldBlock {
+            segment: joined_segment,
+            detection: match flags {
+                _ if flags & (UNKNOWN | DEAD) != 0 => Detection::Unknown,
+                _ if flags & OCCUPIED != 0 => Detection::Occupied,
+                _ => Detection::Clear,
+            },
+            speed_limit_kmh: None,
+            is_stopped: part.stopped_segments.contains(segment),
+            is_on_sight: part.on_sight_segments.contains(segment),
+        }
+    }
+
+    fn describe_present_train(
+        &self,
+        parts: &[AreaPart<'_>],
+        authority: &[HeldBlock],
+    ) -> JoinedTrain {
+        let layout = self.layout;
+        let get_part = |held: &HeldBlock| {
+            let area = layout.find_area(held.segment);
+            *(parts.iter().find(|part| part.0 == area)).expect("each held block is from a part")
+        };
+        let front = find_front(authority.iter().map(|held| held.detection));
+        let front_part = get_part(&authority[front.index]);
+        // Its permission ends where an area has no recent request of it.
+        let is_silent = |held: &HeldBlock| get_part(held).1.summary.state == TrainState::Silent;
+        let silent_index = (front.index..authority.len()).find(|&it| is_silent(&authority[it]));
+        let dead_area = layout.find_exit(authority[authority.len() - 1].segment);
+        let dead_area = dead_area
+            .map(|it| it.neighbour)
+            .filter(|&it| !self.is_live[it]);
+        let authority_end = silent_index.unwrap_or(authority.len()).max(front.index + 1);
+        let (position, authority) = (authority[front.index].segment, &authority[..authority_end]);
+        let is_at_end = front.index + 1 == authority_end;
+        // Of several obstructions, the one that can be part of a cycle matters most.
+        let obstruction = (parts.iter())
+            .filter_map(|&(area, part)| Some(((area, part), part.obstruction.as_ref()?)))
+            .min_by_key(|(_, it)| (it.dependency.is_none(), it.reason["kind"] == "other_area"));
+        let get_block = |segment| layout.get_block(segment);
+
+        let mut summary = TrainSummary {
+            front: Some(position),
+            // It may have left for the dead area.
+            is_front_certain: front.is_certain && !(dead_area.is_some() && is_at_end),
+            ..front_part.1.summary.clone()
+        };
+        let stop = parts.iter().copied().find(|(_, part)| {
+            let kind = part
+                .summary
+                .reason
+                .as_ref()
+                .and_then(|it| it["kind"].as_str());
+            matches!(kind, Some("stop_order" | "removing" | "removed"))
+        });
+        let get_state = |is_next| {
+            if is_next {
+                TrainState::Waiting
+            } else {
+                TrainState::Running
+            }
+        };
+        let mut cause_part = front_part;
+        let is_alone =
+            parts.len() == 1 && dead_area.is_none() && authority_end == parts[0].1.path.len();
+        if is_alone || (stop.is_none() && silent_index == Some(front.index)) {
+            summary.reason = self.translate_reason(front_part);
+        } else if let Some(part) = stop {
+            (summary.state, summary.reason) = (TrainState::Stopped, self.translate_reason(part));
+            (summary.permitted_count, cause_part) = (0, part);
+        } else {
+            summary.permitted_count = count_permitted_blocks(authority);
+            (summary.state, summary.reason) = match find_held_limit(authority, get_block, true) {
+                Some((reason @ Reason::BlockStopped { .. }, true)) => {
+                    (TrainState::Stopped, Some(json!(reason)))
+                }
+                Some((reason, is_next)) => (get_state(is_next), Some(json!(reason))),
+                None if silent_index.is_some() => (
+                    get_state(is_at_end),
+                    Some(json!({ "kind": "silent_ahead" })),
+                ),
+                None if let Some(area) = dead_area => (
+                    get_state(is_at_end),
+                    Some(json!({ "kind": "before_dead_area", "area": area })),
+                ),
+                None if let Some((part, obstruction)) = obstruction => {
+                    cause_part = part;
+                    summary.queue_position = part.1.summary.queue_position;
+                    (
+                        get_state(is_at_end),
+                        Some(layout.translate_value(part.0, &obstruction.reason)),
+                    )
+                }
+                None => (TrainState::Running, None),
+            };
+        }
+        // The area of its front may not know that it stands. It does since both causes apply.
+        if summary.state.is_standing() && !front_part.1.summary.state.is_standing() {
+            let cause_since = cause_part.1.summary.since;
+            summary.since = std::cmp::max_by_key(summary.since, cause_since, |it| it.time_ms);
+        }
+
+        let mut node = TrainNode::default();
+        if let Some((
+            (area, _),
+            Obstruction {
+                reason,
+                awaited_train,
+                dependency,
+            },
+        )) = obstruction
+        {
+            let is_named = (summary.reason.as_ref()).is_some_and(|it| it["kind"] == reason["kind"]);
+            node.named_train = awaited_train.filter(|_| is_named);
+            // A stop ends no wait.
+            if is_at_end && find_held_limit(authority, get_block, false).is_none() {
+                node.awaited_train = *awaited_train;
+                node.dependency = dependency.map(|Dependency { train, block }| Dependency {
+                    train,
+                    block: block.map(|block| layout.to_joined_block(area, block)),
+                });
+            }
+        }
+        JoinedTrain {
+            summary,
+            node,
+            path: Vec::new(),
+        }
+    }
+}
