@@ -13,6 +13,8 @@ pub struct PublishedChange {
     pub signed_link: SignedLink,
     /// The layout's difference. A reader that needs only keys and addresses does not fetch it.
     pub layout: Option<LayoutChange>,
+    /// [`crate::Change::added_guest_count`], which is fetched with `layout`.
+    pub added_guest_count: Option<u32>,
 }
 
 impl From<SignedLink> for PublishedChange {
@@ -20,6 +22,7 @@ impl From<SignedLink> for PublishedChange {
         Self {
             signed_link,
             layout: None,
+            added_guest_count: None,
         }
     }
 }

@@ -117,11 +117,11 @@ impl ChangeLog {
     /// Iterates over the changes that have a certificate.
     pub fn iter_published(&self) -> impl Iterator<Item = PublishedChange> {
         self.changes.iter().map_while(|change| {
+            let decoded = Change::decode(&change.bytes).ok();
             Some(PublishedChange {
                 signed_link: change.signed_link.clone()?,
-                layout: Change::decode(&change.bytes)
-                    .ok()
-                    .map(|change| change.layout),
+                added_guest_count: decoded.as_ref().map(|it| it.added_guest_count),
+                layout: decoded.map(|it| it.layout),
             })
         })
     }

@@ -125,9 +125,12 @@ impl DispatcherClient {
         number: u32,
         timeout: Duration,
     ) -> Result<PublishedChange, ConsoleError> {
+        let signed_link = self.fetch_link(number, timeout)?;
+        let change = self.fetch_applied_change(number, timeout)?;
         Ok(PublishedChange {
-            signed_link: self.fetch_link(number, timeout)?,
-            layout: Some(self.fetch_applied_change(number, timeout)?.layout),
+            signed_link,
+            layout: Some(change.layout),
+            added_guest_count: Some(change.added_guest_count),
         })
     }
 

@@ -14,32 +14,41 @@ use crate::ChangeHistory;
 use crate::{ClusterConfig, ConfigError, Visibility, replace_file};
 
 /// The magic and the format version. A Borsh list follows, with two byte strings per change: its
-/// encoded link and its layout's difference. So a reader can skip the latter.
+/// encoded link, and its layout's difference with the number of added guests, if that is known. So a
+/// reader can skip the latter.
 const PREAMBLE: &[u8] = b"VUMARACH\x02\0\0\0";
 const RELEASED_PREAMBLE: &[u8] = b"VUMARACH\x01\0\0\0";
 
 const DIFFERENCE_DOMAIN: HashDomain = HashDomain::new("vumara layout difference");
 
 /// Prepends a checksum, because a link's `layout_digest` does not cover the successions.
-fn encode_difference(difference: &Option<LayoutChange>) -> io::Result<Vec<u8>> {
-    let Some(bytes) = difference.as_ref().map(borsh::to_vec).transpose()? else {
+fn encode_difference(change: &PublishedChange) -> io::Result<Vec<u8>> {
+    let Some(mut bytes) = change.layout.as_ref().map(borsh::to_vec).transpose()? else {
         return Ok(Vec::new());
     };
+    bytes.extend(
+        change
+            .added_guest_count
+            .into_iter()
+            .flat_map(u32::to_le_bytes),
+    );
     Ok([&DIFFERENCE_DOMAIN.hash_bytes(&bytes).0[..], &bytes].concat())
 }
 
-fn decode_difference(bytes: &[u8]) -> io::Result<Option<LayoutChange>> {
+fn decode_difference(bytes: &[u8]) -> io::Result<(Option<LayoutChange>, Option<u32>)> {
     if bytes.is_empty() {
-        return Ok(None);
+        return Ok((None, None));
     }
-    let (_, bytes) = (bytes.split_first_chunk())
+    let (_, mut bytes) = (bytes.split_first_chunk())
         .filter(|(checksum, bytes)| Digest(**checksum) == DIFFERENCE_DOMAIN.hash_bytes(bytes))
         .ok_or_else(|| {
             io::Error::other(
                 "the layout's difference is damaged; delete the file and run `vumara change sync`",
             )
         })?;
-    borsh::from_slice(bytes).map(Some)
+    let difference = borsh::BorshDeserialize::deserialize(&mut bytes)?;
+    let added_guest_count = (!bytes.is_empty()).then(|| borsh::from_slice(bytes));
+    Ok((Some(difference), added_guest_count.transpose()?))
 }
 
 /// Returns the differences of a cluster's `changes`, up to the first that is missing. Unlike
@@ -61,18 +70,21 @@ pub fn read_published_changes(path: &Path) -> Result<Vec<PublishedChange>, Confi
     };
     let (decode_layout, body): (fn(&[u8]) -> _, _) = match bytes.split_at_checked(PREAMBLE.len()) {
         Some((PREAMBLE, body)) => (decode_difference, body),
-        Some((RELEASED_PREAMBLE, body)) => (decode_released_difference, body),
+        Some((RELEASED_PREAMBLE, body)) => {
+            (|it| Ok((decode_released_difference(it)?, Some(0))), body)
+        }
         _ => {
             let message = "expected a file of changes in format version 1 or 2";
             return Err(ConfigError::new(path, message));
         }
     };
     let decode_change = |(number, (link, layout)): (u32, (Vec<u8>, Vec<u8>))| {
+        let (layout, added_guest_count) = decode_layout(&layout)
+            .map_err(|error| io::Error::other(format!("configuration_number={number}: {error}")))?;
         Ok(PublishedChange {
             signed_link: borsh::from_slice(&link)?,
-            layout: decode_layout(&layout).map_err(|error| {
-                io::Error::other(format!("configuration_number={number}: {error}"))
-            })?,
+            layout,
+            added_guest_count,
         })
     };
     (borsh::from_slice::<Vec<_>>(body))
@@ -109,7 +121,7 @@ impl ClusterConfig {
     }
 
     /// Verifies and applies `change` if it is the next one. Of a known change, it takes the
-    /// layout's difference if that was missing.
+    /// layout's difference and the guests if those were missing.
     pub fn add_change(&mut self, change: PublishedChange) -> Result<(), ChainError> {
         let amendment = change.signed_link.decode_link()?.amendment;
         let mut chain = self.to_chain();
@@ -119,8 +131,12 @@ impl ClusterConfig {
             if known.signed_link.decode_link()?.amendment != amendment {
                 return Err(ChainError::InvalidAmendment);
             }
-            let layout = &mut Arc::make_mut(known).layout;
-            *layout = layout.take().or(change.layout);
+            let known = Arc::make_mut(known);
+            known.layout = known.layout.take().or(change.layout);
+            if known.added_guest_count.is_none() {
+                known.added_guest_count = change.added_guest_count;
+                self.add_guests(&amendment, change.added_guest_count);
+            }
             return Ok(());
         }
         chain.publish_link(change.signed_link.clone())?;
@@ -133,13 +149,30 @@ impl ClusterConfig {
         if amendment.layout_digest == self.layout_digest {
             layout = Some(Default::default());
         }
+        let [.., dispatcher_count] = amendment.device_counts;
+        let added_guest_count = (change.added_guest_count)
+            .or((dispatcher_count == self.roster.dispatcher_count).then_some(0));
         self.apply_amendment(&amendment, chain.current().roster);
+        self.add_guests(&amendment, added_guest_count);
         history.chain = chain;
-        history
-            .changes
-            .push(Arc::new(PublishedChange { layout, ..change }));
+        history.changes.push(Arc::new(PublishedChange {
+            layout,
+            added_guest_count,
+            ..change
+        }));
         self.history = Some(history);
         Ok(())
+    }
+
+    /// Lists the last `added_guest_count` dispatchers of `amendment` in `guest_dispatchers`.
+    fn add_guests(&mut self, amendment: &vumara_change::Amendment, added_guest_count: Option<u32>) {
+        let [.., end] = amendment.device_counts;
+        let start = end.saturating_sub(added_guest_count.unwrap_or(0));
+        let guests = &mut self.guest_dispatchers;
+        guests.extend((start..end).map(vumara_authority::DispatcherId));
+        guests.sort_unstable();
+        guests.dedup();
+        self.rules_digest = self.compute_rules_digest();
     }
 
     /// Sets the fields that `amendment` changes, without verifying anything.
@@ -193,12 +226,8 @@ impl ClusterConfig {
     pub fn write_changes(&self, path: &Path) -> Result<(), ConfigError> {
         replace_file(path, Visibility::Public, |writer| {
             writer.write_all(PREAMBLE)?;
-            let entries = (self.published_changes().iter()).map(|it| {
-                Ok((
-                    borsh::to_vec(&it.signed_link)?,
-                    encode_difference(&it.layout)?,
-                ))
-            });
+            let entries = (self.published_changes().iter())
+                .map(|it| Ok((borsh::to_vec(&it.signed_link)?, encode_difference(it)?)));
             borsh::to_writer(writer, &entries.collect::<io::Result<Vec<_>>>()?)
         })
     }

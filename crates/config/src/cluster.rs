@@ -67,8 +67,8 @@ pub struct ClusterConfig {
     /// [`Self::compute_rules_digest`] at creation. An edit of `roster` or `parameters` would make a
     /// replica diverge, so it is refused.
     pub rules_digest: Digest,
-    /// The dispatchers of neighbouring areas that the cluster starts with, in ascending order. Those
-    /// that changes add are only in the replicated state.
+    /// The dispatchers of neighbouring areas in ascending order. The file has the initial ones, and
+    /// [`Self::add_change`] adds those of a change.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub guest_dispatchers: Vec<DispatcherId>,
     /// The replicas that have had another address than in the cluster's first file, before this epoch.
@@ -288,8 +288,7 @@ impl ClusterConfig {
         Ok(Arc::new(layout))
     }
 
-    /// Returns the configuration of the movement-authority logic for the cluster's `layout`. It lacks
-    /// the guests that changes have added.
+    /// Returns the configuration of the movement-authority logic for the cluster's `layout`.
     pub fn to_authority_configuration(&self, layout: Arc<Layout>) -> Configuration {
         Configuration {
             layout,

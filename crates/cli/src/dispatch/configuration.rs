@@ -173,7 +173,7 @@ impl KnownConfiguration {
         }
         for number in 1..=self.config.number() {
             let change = &self.config.published_changes()[number as usize - 1];
-            if change.layout.is_none() {
+            if !is_complete(change) {
                 let change = console.client.fetch_change(number, console.timeout)?;
                 self.config.add_change(change)?;
             }
@@ -216,7 +216,7 @@ impl KnownConfiguration {
     }
 
     fn has_all_differences(&self) -> bool {
-        (self.config.published_changes().iter()).all(|change| change.layout.is_some())
+        (self.config.published_changes().iter()).all(|change| is_complete(change))
     }
 
     /// Spares the next invocation the download. Other tools need every layout's difference in the file.
@@ -233,4 +233,8 @@ impl KnownConfiguration {
             ));
         }
     }
+}
+
+fn is_complete(change: &PublishedChange) -> bool {
+    change.layout.is_some() && change.added_guest_count.is_some()
 }
