@@ -15,12 +15,15 @@ from .errors import (
     VumaraError,
 )
 from .network import Network, load_network, load_network_keys
+from .network_dispatcher import AreaResult, AreaStatus, NetworkDispatcher, TrainOrderResult
 from .network_train import NetworkTrain
 from .sensor import Sensor, SensorState
 from .train import Train
 from .voter import Certificate
 
 __all__ = [
+    "AreaResult",
+    "AreaStatus",
     "Certificate",
     "Client",
     "Cluster",
@@ -33,10 +36,12 @@ __all__ = [
     "LayoutMismatchError",
     "Network",
     "NetworkBlock",
+    "NetworkDispatcher",
     "NetworkTrain",
     "Sensor",
     "SensorState",
     "Train",
+    "TrainOrderResult",
     "VumaraError",
     "commands",
     "load_cluster",

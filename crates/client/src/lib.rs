@@ -2,7 +2,8 @@
 //!
 //! [`Client`] holds all logic and does no I/O. [`Transport`] connects it to sockets.
 //! [`TrainClient`], [`SensorClient`] and [`DispatcherClient`] combine the two into blocking calls.
-//! [`NetworkClient`] and [`NetworkTrainClient`] serve trains that cross borders.
+//! [`NetworkClient`] and [`NetworkTrainClient`] serve trains that cross borders, and
+//! [`NetworkDispatcherClient`] a dispatcher whose orders do.
 
 mod blocking;
 mod client;
@@ -38,8 +39,10 @@ pub use event::{DeviceHandle, DispatcherHandle, Event, SensorHandle, Ticket, Tra
 pub use link_store::LinkStore;
 pub use monitor::ReplicaStatus;
 pub use network::{
-    NetworkClient, NetworkClientError, NetworkEvent, NetworkGroupId, NetworkKeys, NetworkReply,
-    NetworkRequest, NetworkServiceConfig, NetworkTrainClient, NetworkTrainHandle,
+    AreaResult, AreaResults, AreaStatus, Holding, NetworkClient, NetworkClientError,
+    NetworkDispatcherClient, NetworkEvent, NetworkGroupId, NetworkKeys, NetworkReply,
+    NetworkRequest, NetworkServiceConfig, NetworkTrainClient, NetworkTrainHandle, TrainOrderResult,
+    is_train_confined,
 };
 pub use session::SessionStatus;
 pub use transport::{Transport, read_monotonic_us};

@@ -156,6 +156,11 @@ impl DispatcherClient {
         self.driver.client.get_cluster().configuration_number
     }
 
+    /// Returns the devices of that configuration.
+    pub fn get_roster(&self) -> vumara_protocol::DeviceRoster {
+        self.driver.client.get_cluster().roster
+    }
+
     /// Returns the `permission_lifetime_ms` of configuration `number`, if the client has received its link.
     pub fn find_permission_lifetime_ms(&self, number: u32) -> Option<u64> {
         self.driver.client.find_permission_lifetime_ms(number)

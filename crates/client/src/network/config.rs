@@ -1,4 +1,4 @@
-//! The files from which a train learns about a network.
+//! The files from which a train or a dispatcher learns about a network.
 
 use std::path::Path;
 
@@ -10,7 +10,7 @@ use vumara_protocol::DeviceClass;
 use super::NetworkKeys;
 use crate::ServiceConfig;
 
-/// What a train must know about a network. All of it is public.
+/// What a device must know about a network. All of it is public.
 #[derive(Clone, Debug)]
 pub struct NetworkServiceConfig {
     /// The layouts from which the train takes its paths.
@@ -28,6 +28,28 @@ impl NetworkServiceConfig {
             network: config.load_network()?,
             services: config.clusters.iter().map(ServiceConfig::from).collect(),
         })
+    }
+
+    /// Reads the key file of one dispatcher, which has a section for each area that it may address.
+    pub fn read_dispatcher_keys(&self, key_file: &Path) -> Result<NetworkKeys, ConfigError> {
+        let (mut keys, mut first_error) = (NetworkKeys::new(), None);
+        for (area, service) in self.network.area_ids().zip(&self.services) {
+            match read_device_keys(key_file, service.cluster.id) {
+                Ok(devices) if devices.iter().any(|it| it.device != devices[0].device) => {
+                    let name = self.network.area_name(area);
+                    let message = format!("it has several devices for area={name:?}, expected 1");
+                    return Err(ConfigError::new(key_file, message));
+                }
+                Ok(devices) => {
+                    let newest = devices.into_iter().max_by_key(|it| it.generation);
+                    keys.extend(newest.map(|it| (area, it)));
+                }
+                Err(error) => _ = first_error.get_or_insert(error),
+            }
+        }
+        first_error
+            .filter(|_| keys.is_empty())
+            .map_or(Ok(keys), Err)
     }
 
     /// Reads the keys of `train` for every area that has some in `key_file`. A cluster file that is

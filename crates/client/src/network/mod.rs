@@ -2,7 +2,9 @@
 
 mod blocking;
 mod config;
+mod dispatcher;
 mod endpoint;
+mod location;
 mod request;
 mod train;
 
@@ -16,6 +18,10 @@ use vumara_protocol::{DeviceClass, DeviceKeys, Outcome, REPLICA_COUNT, ReplicaMa
 
 pub use self::blocking::{NetworkReply, NetworkTrainClient};
 pub use self::config::NetworkServiceConfig;
+pub use self::dispatcher::{
+    AreaResult, AreaResults, AreaStatus, NetworkDispatcherClient, TrainOrderResult,
+};
+pub use self::location::{Holding, is_train_confined};
 pub use self::request::{NetworkClientError, NetworkRequest};
 use self::train::{AreaSession, NetworkTrain};
 use crate::blocking::check_session;
@@ -24,7 +30,7 @@ use crate::{
     UsageError,
 };
 
-/// One train's keys. It cannot enter an area for which it has none.
+/// One device's keys. It cannot use an area for which it has none.
 pub type NetworkKeys = BTreeMap<AreaId, DeviceKeys>;
 
 /// A train of one network client. Trains are numbered from 0 in the order of addition.

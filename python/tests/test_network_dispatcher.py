@@ -1,0 +1,80 @@
+"""The network dispatcher against the 3 areas of `test_network`."""
+
+import contextlib
+
+import pytest
+from local_cluster import TIMEOUT_S
+from test_network import EASTBOUND, Railway
+
+import vumara
+from vumara import AreaStatus, commands
+from vumara.train_location import is_train_confined
+
+APPLIED, NOT_AUTHORIZED = AreaStatus.APPLIED, AreaStatus.NOT_AUTHORIZED
+
+
+@pytest.fixture
+def railway(tmp_path):
+    with contextlib.ExitStack() as stack:
+        yield Railway(tmp_path, stack)
+
+
+def create_dispatcher(railway, index):
+    key_file = railway.directory / f"west/devices/dispatcher-{index}.keys"
+    keys = vumara.load_network_keys(key_file, railway.network)
+    return railway.stack.enter_context(vumara.NetworkDispatcher(railway.network, keys))
+
+
+def list_statuses(results):
+    return [result.status for result in results.values()]
+
+
+def test_orders_about_a_train_state_whether_they_cover_it(railway):
+    for paths, expected in [
+        ({}, False),
+        ({0: [0, 4]}, True),
+        ({0: [4, 8], 1: []}, False),
+        ({1: [0, 2]}, False),
+        ({0: [8], 1: [0, 2]}, True),
+        ({0: [8], 2: [0]}, False),
+        ({0: [100]}, False),
+    ]:
+        assert is_train_confined(railway.network, paths) == expected, paths
+    first, second = create_dispatcher(railway, 1), create_dispatcher(railway, 2)
+    railway.register_train(0, EASTBOUND[2:4])
+    railway.request_path(0, EASTBOUND[2:4])
+    for train, expected in [(0, True), (1, False)]:
+        stop = first.stop_train(1, train, TIMEOUT_S)
+        assert list_statuses(stop.areas) == [APPLIED, APPLIED, NOT_AUTHORIZED]
+        assert stop.is_train_covered == expected
+        railway.wait_for_permission(0, EASTBOUND[2:4] if train else [])
+        conflict = second.stop_train(1, train, TIMEOUT_S)
+        assert list_statuses(conflict.areas)[:2] == [AreaStatus.REFUSED] * 2
+        assert list_statuses(first.lift_restriction(1, TIMEOUT_S)) == [APPLIED] * 2
+    removal = first.begin_removal(1, 0, TIMEOUT_S)
+    assert list_statuses(removal.areas)[:2] == [AreaStatus.AWAITING_CONFIRMATION, NOT_AUTHORIZED]
+    railway.wait_for_permission(0, [])
+    for dispatcher in (second, first):
+        removal = dispatcher.begin_removal(1, 0, TIMEOUT_S)
+        assert (removal.areas[0].status, removal.is_train_covered) == (APPLIED, False)
+    assert first.begin_removal(2, 1, TIMEOUT_S).areas[1].status is AreaStatus.NOT_CONCERNED
+
+
+def test_repetition_completes_an_order_that_a_dead_area_missed(railway):
+    dispatcher, blocks = create_dispatcher(railway, 1), [(1, 0), (0, 3), (0, 2)]
+    results = dispatcher.restrict_blocks(2, blocks, commands.Closure, TIMEOUT_S)
+    assert list_statuses(results) == [APPLIED, NOT_AUTHORIZED]
+    with pytest.raises(vumara.EncodingError):
+        dispatcher.restrict_blocks(1, [(0, 0), (1, -1)], commands.StopBlocks)
+    railway.areas[0].kill_replicas()
+    for expected in (AreaStatus.UNKNOWN, AreaStatus.NOT_SENT):
+        results = dispatcher.restrict_blocks(1, blocks, commands.StopBlocks, timeout_s=4)
+        assert list_statuses(results) == [expected, APPLIED]
+    railway.areas[0].start_replicas()
+    results = dispatcher.restrict_blocks(1, blocks, commands.StopBlocks, TIMEOUT_S)
+    assert list_statuses(results) == [APPLIED] * 2
+    results = dispatcher.broadcast_command(commands.ShowRestriction(1), TIMEOUT_S)
+    assert results[0].reply.restriction == commands.StopBlocks((2, 3))
+    for expected in (APPLIED, AreaStatus.NOT_CONCERNED):
+        assert list_statuses(dispatcher.lift_restriction(1, TIMEOUT_S)) == [expected] * 2
+    assert list_statuses(dispatcher.stop_all(3, TIMEOUT_S)) == [APPLIED, APPLIED, NOT_AUTHORIZED]

@@ -1,0 +1,33 @@
+"""Decides from some areas' replies whether a train can also be in another area."""
+
+from collections.abc import Mapping, Sequence
+
+from .layout import Border
+from .network import Network
+
+
+def is_train_confined(network: Network, paths: Mapping[int, Sequence[int]]) -> bool:
+    """Return whether the held `paths`, by area, have a connected path with a border at neither end.
+
+    One that ends at a border proves nothing: the train may have passed through the next area, with
+    its release still undelivered. One that starts at a border may be a provisional part.
+    """
+    # By cluster and entry border, the exit border of each run of segments.
+    runs: dict[tuple[bytes, Border | None], Border | None] = {}
+    for index, path in paths.items():
+        area = network.areas[index]
+        entries, borders = area.topology.entries, area.topology.borders
+        if any(segment >= len(entries) for segment in path):
+            return False
+        start = 0
+        for end, segment in enumerate(path, 1):
+            exit_border = borders.get(entries[segment ^ 1])
+            if exit_border or end == len(path):
+                runs[area.cluster.cluster_id, borders.get(entries[path[start]])] = exit_border
+                start = end
+    for key in [key for key in runs if key[1] is None]:
+        while key in runs:
+            if (border := runs.pop(key)) is None:
+                return True
+            key = border.cluster_id, Border(border.name, key[0])
+    return False
