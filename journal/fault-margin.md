@@ -36,6 +36,7 @@ The third greatest count is then 0, so the margin stayed 2 wherever the probe pa
 
 ## What it cannot know
 
-Devices that no replica has heard since its start look like devices that are switched off.
+Devices that no replica has heard since its start look like devices that are switched off. A negative margin would fail every new cluster,
+and a margin of 2 hid an outage after a restart, so `status` calls it unknown.
 A route that fails for under a third of the inputs lowers only the margin that is measured on that network. `InputsMissing` warns from a tenth.
 A faulty replica can claim inputs that it lacks. A faulty device that floods only 3 replicas lowers the margin.

@@ -204,6 +204,22 @@ fn the_margin_is_negative_once_inputs_have_ceased_at_5_replicas() {
 }
 
 #[test]
+fn neither_a_console_nor_two_liars_show_that_devices_are_heard() {
+    let cluster = TestCluster::create();
+    let mut reports = create_reports(&cluster);
+    for (input_counts, expected) in [
+        ([0; 7], false),
+        ([5; 7], false),
+        ([1_000, 1_000, 0, 0, 0, 0, 0], false),
+        ([1_000, 1_000, 1_000, 0, 0, 0, 0], true),
+    ] {
+        (reports.iter_mut().zip(input_counts)).for_each(|(it, count)| it.input_count = count);
+        let summary = summarize_reports(&cluster, &reports, None);
+        assert_eq!(summary.has_heard_devices, expected, "{input_counts:?}");
+    }
+}
+
+#[test]
 fn restarts_sampling_offsets_and_invalid_histories_are_not_missing_inputs() {
     let cluster = TestCluster::create();
     let mut reports = create_reports(&cluster);

@@ -107,6 +107,10 @@ pub struct ClusterSummary {
     /// How many more replicas may fail, whichever they are, while devices are still answered. That
     /// takes 5 healthy replicas with all their links, of which devices reach 3. It is negative without them.
     pub fault_margin: i32,
+    /// Whether 3 replicas have received more inputs since their start than a console sends. If not,
+    /// nothing shows that devices reach any replica, and `fault_margin` is only an upper bound.
+    #[serde(default)]
+    pub has_heard_devices: bool,
     /// By replica index.
     pub replicas: Vec<ReplicaSummary>,
 }
@@ -306,6 +310,8 @@ impl ClusterSummary {
                 .filter(|replica| replica.is_serving_devices())
                 .count(),
             fault_margin: compute_fault_margin(&replicas),
+            has_heard_devices: find_third_greatest(statuses.map(|status| status.input_count))
+                > MAX_MISSED_INPUT_COUNT,
             replicas,
         }
     }

@@ -63,6 +63,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
+/// Devices that are switched off look like devices that reach no replica.
+fn is_margin_unknown(summary: &ClusterSummary) -> bool {
+    !summary.has_heard_devices && summary.fault_margin >= 0
+}
+
 fn fetch_summary(mut config: ClusterConfig, timeout: Duration) -> ClusterSummary {
     let mut summary = ClusterSummary::fetch(&config, timeout, None);
     if follow_links(&mut config, &summary) {
@@ -179,10 +184,20 @@ fn write_table(output: &mut impl Write, summary: &ClusterSummary) -> Result<()> 
              If that lasts, run `vumara recover`: see \"Recovering from 3 or more lost disks\" in docs/operations.md."
         ));
     }
+    let (margin, evidence) = match is_margin_unknown(summary) {
+        true => (
+            format!("unknown, at most {}", summary.fault_margin),
+            "but under 3 have heard devices since their start".to_owned(),
+        ),
+        false => (
+            summary.fault_margin.to_string(),
+            format!("and devices reach {} of those", summary.serving_count),
+        ),
+    };
     writeln!(
         output,
-        "\nFault margin: {} ({} of {REPLICA_COUNT} replicas are healthy, and devices reach {} of those)",
-        summary.fault_margin, summary.healthy_count, summary.serving_count
+        "\nFault margin: {margin} ({} of {REPLICA_COUNT} replicas are healthy, {evidence})",
+        summary.healthy_count
     )?;
     Ok(notes
         .iter()

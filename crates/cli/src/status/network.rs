@@ -9,7 +9,7 @@ use serde::Serialize;
 use vumara_config::NetworkConfig;
 use vumara_server::ClusterSummary;
 
-use super::fetch_summary;
+use super::{fetch_summary, is_margin_unknown};
 
 #[derive(Serialize)]
 struct AreaSummary<'a> {
@@ -63,15 +63,14 @@ fn write_table(output: &mut impl Write, areas: &[AreaSummary<'_>]) -> io::Result
     for AreaSummary { name, summary } in areas {
         let statuses = summary.replicas.iter().filter_map(|it| it.status.as_ref());
         let alarms = BTreeSet::from_iter(statuses.flat_map(|it| &it.alarms).map(|it| it.as_str()));
+        let (state, margin) = match summary.fault_margin {
+            margin if is_margin_unknown(summary) => ("idle", format!("<={margin}")),
+            margin @ 0.. => ("live", margin.to_string()),
+            margin => ("DEAD", margin.to_string()),
+        };
         writeln!(
             output,
-            "{name:<width$}  {:<5}  {:>6}  {:>7}  {:>5}  {:>10}  {}",
-            if summary.fault_margin < 0 {
-                "DEAD"
-            } else {
-                "live"
-            },
-            summary.fault_margin,
+            "{name:<width$}  {state:<5}  {margin:>6}  {:>7}  {:>5}  {:>10}  {}",
             summary.healthy_count,
             summary.epoch,
             summary.final_height,
