@@ -166,6 +166,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Nothing reads the standard error of {{ $labels.instance }}.
+  - name: vumara-networks
+    rules:
+      # Only `up` supplies `network`, because a replica cannot label that series.
+      - alert: VumaraAreaDead
+        expr: >-
+          count by (network, cluster) (up{job="vumara", network!=""})
+          unless on (cluster)
+          (count by (cluster) (count by (cluster, instance) (vumara_ready{job="vumara"} == 1)) >= 5
+          and count by (cluster) (count by (cluster, instance) (rate(vumara_inputs_total{job="vumara"}[1m]) > 0)) >= 3
+          and count by (cluster) (count by (cluster, instance) (rate(vumara_device_sent_bytes_total{job="vumara"}[1m]) > 0)) >= 3)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Area {{ $labels.cluster }} of {{ $labels.network }} is dead or cut off. Its trains stop, and others stop before its borders.
   - name: vumara-observers
     rules:
       - alert: VumaraObserverDown

@@ -321,3 +321,49 @@ tests:
         eval_time: 9m
         exp_samples:
           - {labels: '{alertname="VumaraNoFaultMargin", cluster="a"}', value: 1}
+  - name: only the dead areas of a network are named, whatever two liars export
+    interval: 15s
+    input_series:
+      - {series: 'up{job="vumara", network="n", cluster="live", instance="r0"}', values: 1x8}
+      - {series: 'vumara_ready{job="vumara", network="n", cluster="live", instance="r0"}', values: 1x8}
+      - {series: 'vumara_ready{job="vumara", network="n", cluster="live", instance="r1"}', values: 1x8}
+      - {series: 'vumara_ready{job="vumara", network="n", cluster="live", instance="r2"}', values: 1x8}
+      - {series: 'vumara_ready{job="vumara", network="n", cluster="live", instance="r3"}', values: 1x8}
+      - {series: 'vumara_ready{job="vumara", network="n", cluster="live", instance="r4"}', values: 1x8}
+      - {series: 'vumara_inputs_total{job="vumara", network="n", cluster="live", instance="r0"}', values: 0+100x8}
+      - {series: 'vumara_inputs_total{job="vumara", network="n", cluster="live", instance="r1"}', values: 0+100x8}
+      - {series: 'vumara_inputs_total{job="vumara", network="n", cluster="live", instance="r2"}', values: 0+100x8}
+      - {series: 'vumara_device_sent_bytes_total{job="vumara", network="n", cluster="live", instance="r0"}', values: 0+100x8}
+      - {series: 'vumara_device_sent_bytes_total{job="vumara", network="n", cluster="live", instance="r1"}', values: 0+100x8}
+      - {series: 'vumara_device_sent_bytes_total{job="vumara", network="n", cluster="live", instance="r2"}', values: 0+100x8}
+      - {series: 'up{job="vumara", network="n", cluster="off", instance="r0"}', values: 0x8}
+      - {series: 'up{job="vumara", network="n", cluster="halted", instance="r0"}', values: 1x8}
+      - {series: 'vumara_ready{job="vumara", network="n", cluster="halted", instance="r0"}', values: 1x8}
+      - {series: 'vumara_ready{job="vumara", network="n", cluster="halted", instance="r1"}', values: 1x8}
+      - {series: 'vumara_ready{job="vumara", network="n", cluster="halted", instance="r2"}', values: 1x8}
+      - {series: 'vumara_ready{job="vumara", network="n", cluster="halted", instance="r3"}', values: 1x8}
+      - {series: 'vumara_inputs_total{job="vumara", network="n", cluster="halted", instance="r0"}', values: 0+100x8}
+      - {series: 'vumara_inputs_total{job="vumara", network="n", cluster="halted", instance="r1"}', values: 0+100x8}
+      - {series: 'vumara_inputs_total{job="vumara", network="n", cluster="halted", instance="r2"}', values: 0+100x8}
+      - {series: 'vumara_device_sent_bytes_total{job="vumara", network="n", cluster="halted", instance="r0"}', values: 0+100x8}
+      - {series: 'vumara_device_sent_bytes_total{job="vumara", network="n", cluster="halted", instance="r1"}', values: 0+100x8}
+      - {series: 'vumara_device_sent_bytes_total{job="vumara", network="n", cluster="halted", instance="r2"}', values: 0+100x8}
+      - {series: 'up{job="vumara", network="n", cluster="unreached", instance="r0"}', values: 1x8}
+      - {series: 'vumara_ready{job="vumara", network="n", cluster="unreached", instance="r0"}', values: 1x8}
+      - {series: 'vumara_ready{job="vumara", network="n", cluster="unreached", instance="r1"}', values: 1x8}
+      - {series: 'vumara_ready{job="vumara", network="n", cluster="unreached", instance="r2"}', values: 1x8}
+      - {series: 'vumara_ready{job="vumara", network="n", cluster="unreached", instance="r3"}', values: 1x8}
+      - {series: 'vumara_ready{job="vumara", network="n", cluster="unreached", instance="r4"}', values: 1x8}
+      - {series: 'vumara_inputs_total{job="vumara", network="n", cluster="unreached", instance="r0"}', values: 0+100x8}
+      - {series: 'vumara_inputs_total{job="vumara", network="n", cluster="unreached", instance="r1"}', values: 0+100x8}
+      - {series: 'vumara_device_sent_bytes_total{job="vumara", network="n", cluster="unreached", instance="r0"}', values: 0+100x8}
+      - {series: 'vumara_device_sent_bytes_total{job="vumara", network="n", cluster="unreached", instance="r1"}', values: 0+100x8}
+      - {series: 'up{job="vumara", cluster="single", instance="r0"}', values: 1x8}
+      - {series: 'vumara_ready{job="vumara", network="n", cluster="single", instance="r0"}', values: 1x8}
+    promql_expr_test:
+      - expr: count by (network, cluster) (ALERTS{alertstate="firing", alertname="VumaraAreaDead"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{network="n", cluster="off"}', value: 1}
+          - {labels: '{network="n", cluster="halted"}', value: 1}
+          - {labels: '{network="n", cluster="unreached"}', value: 1}
