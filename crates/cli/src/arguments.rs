@@ -3,7 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, bail};
-use vumara_config::{ClusterConfig, ClusterDirectory, NetworkConfig, NetworkDirectory};
+use vumara_config::{
+    ClusterConfig, ClusterDirectory, NetworkConfig, NetworkDirectory, NetworkListing,
+};
 use vumara_protocol::ReplicaId;
 
 /// Where `init` and `dev` create a cluster, and where other subcommands look for one.
@@ -35,12 +37,26 @@ impl ClusterArgument {
 
     /// Returns the network that the argument names instead of a cluster, if it does.
     pub fn load_network_config(&self) -> Result<Option<NetworkConfig>> {
-        let is_network = self.cluster.ends_with(NetworkDirectory::NETWORK_FILE)
+        Ok((self
+            .is_network()
+            .then(|| NetworkConfig::load(&self.cluster)))
+        .transpose()?)
+    }
+
+    /// Like [`Self::load_network_config`], but reads no area's files.
+    pub fn load_network_listing(&self) -> Result<Option<NetworkListing>> {
+        Ok((self
+            .is_network()
+            .then(|| NetworkListing::load(&self.cluster)))
+        .transpose()?)
+    }
+
+    pub fn is_network(&self) -> bool {
+        self.cluster.ends_with(NetworkDirectory::NETWORK_FILE)
             || (NetworkDirectory(self.cluster.clone())
                 .get_network_file()
                 .exists()
-                && !self.cluster.join(ClusterDirectory::CLUSTER_FILE).exists());
-        Ok((is_network.then(|| NetworkConfig::load(&self.cluster))).transpose()?)
+                && !self.cluster.join(ClusterDirectory::CLUSTER_FILE).exists())
     }
 
     fn get_cluster_path(&self) -> Result<&Path> {

@@ -32,6 +32,8 @@ Exit status:
 #[serde(rename_all = "snake_case")]
 pub enum Status {
     Applied,
+    /// Only in a network: the dispatchers of another area must act.
+    NotAuthorized,
     AwaitingConfirmation,
     Refused,
     Unknown,
@@ -52,6 +54,7 @@ impl Status {
             Self::Refused => 3,
             Self::AwaitingConfirmation => 4,
             Self::Unknown => 5,
+            Self::NotAuthorized => 6,
         })
     }
 }
@@ -63,11 +66,11 @@ pub fn describe_owner(owner: DispatcherId) -> String {
     }
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct ConsoleArguments {
     /// Act as this dispatcher [default: the one in --keys, or else 0]
     #[arg(long, global = true, value_name = "INDEX")]
-    dispatcher: Option<u32>,
+    pub dispatcher: Option<u32>,
     /// The dispatcher's key file [default: devices/dispatcher-INDEX.keys beside the cluster file]
     #[arg(
         long,
@@ -75,11 +78,11 @@ pub struct ConsoleArguments {
         value_name = "FILE",
         env = "VUMARA_DISPATCHER_KEYS"
     )]
-    keys: Option<PathBuf>,
+    pub keys: Option<PathBuf>,
     /// How long to wait for each certified reply
     #[arg(long, global = true, value_name = "SECONDS", default_value_t = 10)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=3600))]
-    timeout_s: u64,
+    pub timeout_s: u64,
 }
 
 impl ConsoleArguments {
@@ -228,9 +231,14 @@ impl Console {
         Ok(())
     }
 
-    /// Adds the changes up to `last_number` to `config`.
+    /// Adds the changes up to `last_number` to `config`, and completes those of which it has only the link.
     pub fn fetch_changes(&mut self, config: &mut ClusterConfig, last_number: u32) -> Result<()> {
-        for number in config.number() + 1..=last_number {
+        let changes = config.published_changes().iter();
+        let complete_count = changes
+            .take_while(|it| it.added_guest_count.is_some())
+            .count() as u32;
+        self.saved_number = self.saved_number.min(complete_count);
+        for number in complete_count + 1..=last_number {
             config.add_change(self.client.fetch_change(number, self.timeout)?)?;
         }
         Ok(())

@@ -27,10 +27,10 @@ const MIN_AVAILABLE_BYTES: u64 = 128 << 20;
 #[derive(clap::Args)]
 pub struct LogArguments {
     #[command(flatten)]
-    cluster: ClusterArgument,
+    pub cluster: ClusterArgument,
     /// The audit log's directory [default: audit, beside the cluster file]
     #[arg(long, value_name = "PATH")]
-    log: Option<PathBuf>,
+    pub log: Option<PathBuf>,
     /// The implementation that executes the batches: tables, records, bitsets or relations
     #[arg(long, value_name = "NAME", default_value = "tables", value_parser = Implementation::find)]
     pub implementation: Implementation,

@@ -383,14 +383,14 @@ fn status_of_a_network_shows_a_dead_area_as_dead() {
     support::wait_until("both areas are live", || {
         run_command(path, "status --cluster network.toml").is_ok()
     });
-    assert_refusal(path, "dispatch list --cluster .", "area-1/cluster.toml");
+    assert_refusal(path, "keys list --cluster .", "area-1/cluster.toml");
     let directories = network.config.list_directories();
     network.replicas.stop();
     network.replicas = Replicas::start(Path::new(BINARY), &directories[..1]).unwrap();
     support::wait_until("only area-1 is dead", || {
         let text = run_command(path, "status --cluster .").unwrap_err();
         assert!(text.contains("area-1  DEAD"), "{text}");
-        text.contains("area-0  live") && text.contains(r#"areas=["area-1"]"#)
+        text.contains("area-0  idle") && text.contains(r#"areas=["area-1"]"#)
     });
     let output = support::run_vumara(path, ["status", "--cluster=.", "--json"]);
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();

@@ -25,8 +25,8 @@ pub use file::{
 };
 pub use keys::{ReplicaKeys, read_device_keys, write_device_keys};
 pub use network::{
-    AreaEntry, NetworkConfig, NetworkDirectory, NetworkFile, is_area_listing, read_partition,
-    write_crossing_routes, write_partition,
+    AreaEntry, NetworkConfig, NetworkDirectory, NetworkFile, NetworkListing, is_area_listing,
+    read_partition, write_crossing_routes, write_partition,
 };
 pub use observer::{ObserverKeys, derive_observer_key};
 pub use prepare::{read_change_file, write_change_file};

@@ -95,15 +95,46 @@ fn resolve_path(listing_file: &Path, path: &Path) -> PathBuf {
     listing_file.with_file_name("").join(path)
 }
 
-impl NetworkConfig {
-    /// Reads a network file, or the one in the directory `path`, and every area's cluster file and
-    /// changes. It reads no layout.
+impl AreaEntry {
+    /// Reads the area's cluster file and stored manifests, without its changes. `network_file` lists the area.
+    pub fn load_initial_cluster(&self, network_file: &Path) -> Result<ClusterConfig, ConfigError> {
+        let mut cluster = ClusterConfig::load_initial(&self.locate_cluster(network_file))?;
+        cluster.adopt_stored_statements(&cluster.get_link_directory());
+        self.check_cluster(cluster)
+    }
+
+    /// Like [`Self::load_initial_cluster`], with the changes.
+    pub fn load_cluster(&self, network_file: &Path) -> Result<ClusterConfig, ConfigError> {
+        self.check_cluster(ClusterConfig::load(&self.locate_cluster(network_file))?)
+    }
+
+    /// Returns the path of the area's cluster file.
+    pub fn locate_cluster(&self, network_file: &Path) -> PathBuf {
+        let path = resolve_path(network_file, &self.cluster_file);
+        locate_file(&path, ClusterDirectory::CLUSTER_FILE)
+    }
+
+    fn check_cluster(&self, cluster: ClusterConfig) -> Result<ClusterConfig, ConfigError> {
+        check_cluster_id(&cluster.path, cluster.cluster_id, self.cluster_id).map(|()| cluster)
+    }
+}
+
+/// A network file alone, for commands that the damaged files of one area must not stop.
+#[derive(Clone, Debug)]
+pub struct NetworkListing {
+    /// The file that was loaded.
+    pub path: PathBuf,
+    /// By [`AreaId`].
+    pub areas: Vec<AreaEntry>,
+}
+
+impl NetworkListing {
+    /// Reads a network file, or the one in the directory `path`.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let path = locate_file(path, NetworkDirectory::NETWORK_FILE);
         let NetworkFile { areas, .. } = read_toml(&path, Visibility::Public)?;
         check_area_names(areas.iter().map(|area| &*area.name))
             .map_err(|error| ConfigError::new(&path, error))?;
-        let mut clusters = Vec::new();
         for (index, area) in areas.iter().enumerate() {
             let refuse =
                 |message| Err(ConfigError::new(&path, format!("areas[{index}].{message}")));
@@ -113,14 +144,26 @@ impl NetworkConfig {
             } else if let Some(name) = area.guests.keys().find(is_unknown) {
                 return refuse(format!("guests has {name:?}, which is no area's name"));
             }
-            let cluster = ClusterConfig::load(&resolve_path(&path, &area.cluster_file))?;
-            check_cluster_id(&cluster.path, cluster.cluster_id, area.cluster_id)?;
-            clusters.push(cluster);
         }
+        Ok(Self { path, areas })
+    }
+
+    /// Reads the routes that pass through several areas.
+    pub fn load_crossing_routes(&self) -> Result<Vec<NetworkRoute>, ConfigError> {
+        read_routes(&self.path.with_file_name(NetworkDirectory::ROUTES_FILE))
+    }
+}
+
+impl NetworkConfig {
+    /// Reads a network file, or the one in the directory `path`, and every area's cluster file and
+    /// changes. It reads no layout.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let NetworkListing { path, areas } = NetworkListing::load(path)?;
+        let clusters = areas.iter().map(|area| area.load_cluster(&path));
         Ok(Self {
+            clusters: clusters.collect::<Result<_, _>>()?,
             path,
             areas,
-            clusters,
         })
     }
 

@@ -48,7 +48,7 @@ impl Coordinate {
     }
 
     /// The inverse of [`Self::project`]: the coordinate at `position` around this origin.
-    pub(crate) fn locate_position(self, position: Point) -> Self {
+    pub fn locate_position(self, position: Point) -> Self {
         self.add_offset(position, self.latitude)
     }
 

@@ -1,5 +1,7 @@
 //! `vumara audit`
 
+mod journey;
+mod network;
 mod output;
 
 use std::fs;
@@ -17,6 +19,7 @@ use vumara_protocol::AnswerCertificate;
 
 use crate::arguments::ClusterArgument;
 use crate::observer::LogArguments;
+use network::{AreaLogs, InArea, check_coverages};
 use output::{write_holder, write_json, write_summary};
 
 #[derive(clap::Subcommand)]
@@ -78,6 +81,19 @@ pub enum Arguments {
         #[arg(long, conflicts_with_all = ["train", "block", "reports", "from", "to", "to_height", "allow_gaps"])]
         follow: bool,
     },
+    /// Show one train's grants, releases and orders, in all areas of a network
+    Journey {
+        #[command(flatten)]
+        log: LogArguments,
+        #[command(flatten)]
+        interval: IntervalArguments,
+        /// The train's index
+        #[arg(long, value_name = "N")]
+        train: u32,
+        /// Print JSON Lines, as `export` does
+        #[arg(long)]
+        json: bool,
+    },
     /// Print every answer as JSON Lines, exactly as a certificate contains it
     Replay {
         #[command(flatten)]
@@ -127,6 +143,10 @@ fn check_completeness(log: &AuditLog, omissions: &[String], allows_gaps: bool) -
     if let Some(fork) = &log.fork {
         bail!("{fork}");
     }
+    check_omissions(omissions, allows_gaps)
+}
+
+fn check_omissions(omissions: &[String], allows_gaps: bool) -> Result<()> {
     ensure!(
         allows_gaps || omissions.is_empty(),
         "the output is authentic but incomplete: {}",
@@ -145,6 +165,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
             log,
             allow_gaps,
             json,
+        } if log.cluster.is_network() => {
+            AreaLogs::locate(&log)?.verify_logs(output, json, allow_gaps)?;
+        }
+        Arguments::Verify {
+            log,
+            allow_gaps,
+            json,
         } => {
             let (implementation, log) = (log.implementation.name(), open_log(&log)?);
             let summary = log.verify_batches()?;
@@ -155,9 +182,27 @@ pub fn run(arguments: Arguments) -> Result<()> {
             check_completeness(&log, &summary.omissions, allow_gaps)?;
         }
         Arguments::VerifyCertificate { cluster, log, file } => {
-            let config = cluster.load_config()?;
-            let log = log.unwrap_or_else(|| config.path.with_file_name("audit"));
-            verify_certificates(output, &add_stored_changes(&config, &log)?, &file)
+            let clusters = match cluster.load_network_config()? {
+                Some(it) => Vec::from_iter(
+                    it.areas
+                        .into_iter()
+                        .map(|it| Some(it.name))
+                        .zip(it.clusters),
+                ),
+                None => vec![(None, cluster.load_config()?)],
+            };
+            let add_changes = |(area, config): (Option<String>, ClusterConfig)| {
+                let log = log
+                    .as_ref()
+                    .map(|it| it.join(area.as_deref().unwrap_or_default()));
+                let log = log.unwrap_or_else(|| config.path.with_file_name("audit"));
+                Ok((area, add_stored_changes(&config, &log)?))
+            };
+            let clusters: Vec<_> = clusters
+                .into_iter()
+                .map(add_changes)
+                .collect::<Result<_>>()?;
+            verify_certificates(output, &clusters, &file)
                 .with_context(|| format!("cannot verify {}", file.display()))?;
         }
         Arguments::Holder {
@@ -167,7 +212,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             height,
             json,
         } => {
-            let mut log = open_log(&log)?;
+            let mut log = open_block_log(&log, Some(&block))?;
             let block = find_block(&mut log, &block)?;
             let report = match height {
                 Some(height) => log.find_holder_at_height(block, height),
@@ -198,21 +243,47 @@ pub fn run(arguments: Arguments) -> Result<()> {
             log,
             interval,
             train,
+            block: None,
+            reports,
+            follow: false,
+        } if log.cluster.is_network() => {
+            let filter = EventFilter {
+                train: train.map(TrainId),
+                block: None,
+                has_all_reports: reports,
+            };
+            let logs = AreaLogs::locate(&log)?;
+            let coverages = logs.merge_events(interval.to_interval(), filter, |area, value| {
+                write_json(output, &InArea { area, value })
+            })?;
+            check_coverages(&coverages, interval.allow_gaps)?;
+        }
+        Arguments::Journey {
+            log,
+            interval,
+            train,
+            json,
+        } => {
+            let (logs, bounds) = (AreaLogs::locate(&log)?, interval.to_interval());
+            journey::write_journey(
+                output,
+                &logs,
+                TrainId(train),
+                bounds,
+                json,
+                interval.allow_gaps,
+            )?;
+        }
+        Arguments::Export {
+            log,
+            interval,
+            train,
             block,
             reports,
             follow: false,
         } => {
-            let mut log = open_log(&log)?;
-            if train >= Some(log.roster().train_count) {
-                log.load_logged_changes()?;
-            }
-            let train_count = log.roster().train_count;
-            if let Some(train) = train {
-                ensure!(
-                    train < train_count,
-                    "--train={train} must be less than train_count={train_count}"
-                );
-            }
+            let mut log = open_block_log(&log, block.as_deref())?;
+            train.map_or(Ok(()), |train| check_train(&mut log, TrainId(train)))?;
             let filter = EventFilter {
                 train: train.map(TrainId),
                 block: block.map(|name| find_block(&mut log, &name)).transpose()?,
@@ -242,6 +313,26 @@ fn open_log(arguments: &LogArguments) -> Result<AuditLog> {
     AuditLog::open(&path, &config, arguments.implementation.clone())
 }
 
+/// In a network, `block` selects the area.
+fn open_block_log(arguments: &LogArguments, block: Option<&str>) -> Result<AuditLog> {
+    match block.filter(|_| arguments.cluster.is_network()) {
+        Some(name) => AreaLogs::locate(arguments)?.find_block_log(name),
+        None => open_log(arguments),
+    }
+}
+
+fn check_train(log: &mut AuditLog, TrainId(train): TrainId) -> Result<()> {
+    if train >= log.roster().train_count {
+        log.load_logged_changes()?;
+    }
+    let train_count = log.roster().train_count;
+    ensure!(
+        train < train_count,
+        "--train={train} must be less than train_count={train_count}"
+    );
+    Ok(())
+}
+
 fn find_block(log: &mut AuditLog, name: &str) -> Result<BlockId> {
     if log.find_block(name).is_none() {
         log.load_logged_changes()?;
@@ -250,17 +341,28 @@ fn find_block(log: &mut AuditLog, name: &str) -> Result<BlockId> {
         .with_context(|| format!("--block={name:?} is not in the layout"))
 }
 
-fn verify_certificates(output: &mut impl Write, config: &ClusterConfig, path: &Path) -> Result<()> {
+/// `clusters` has each area with its name, or one cluster.
+fn verify_certificates(
+    output: &mut impl Write,
+    clusters: &[(Option<String>, ClusterConfig)],
+    path: &Path,
+) -> Result<()> {
     let text = fs::read_to_string(path)?;
     let text = text.trim_start_matches('\u{feff}');
     ensure!(!text.trim().is_empty(), "the file has no certificate");
-    let chain = config.to_chain();
-    let cluster = chain.current();
+    let chains = Vec::from_iter(clusters.iter().map(|(_, config)| config.to_chain()));
     for (index, certificate) in serde_json::Deserializer::from_str(text)
         .into_iter()
         .enumerate()
     {
         let certificate: AnswerCertificate = certificate?;
+        let signer_index =
+            (chains.iter()).position(|it| it.verify_certificate(&certificate).is_ok());
+        let ((area, config), chain) = (
+            &clusters[signer_index.unwrap_or(0)],
+            &chains[signer_index.unwrap_or(0)],
+        );
+        let cluster = chain.current();
         (chain.verify_certificate(&certificate)).with_context(|| {
             format!("the certificate at index={index} is not valid in {cluster:?} at configuration_number={} (a later key replacement needs a newer changes.bin, or --log)", config.number())
         })?;
@@ -270,7 +372,13 @@ fn verify_certificates(output: &mut impl Write, config: &ClusterConfig, path: &P
             .iter()
             .map(|proof| proof.replica.index())
             .collect();
-        write_json(output, &description)?;
+        write_json(
+            output,
+            &InArea {
+                area: area.as_deref(),
+                value: description,
+            },
+        )?;
     }
     Ok(())
 }

@@ -20,7 +20,7 @@ fn quote_text(text: &str) -> String {
     vumara_layout::escape_invisible(&format!("{text:?}")).to_string()
 }
 
-fn describe_batch(batch: BatchId) -> String {
+pub fn describe_batch(batch: BatchId) -> String {
     match batch.height {
         0 => "genesis".to_owned(),
         height => format!("height {height} ({})", format_time(batch.time_ms)),

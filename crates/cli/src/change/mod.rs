@@ -39,6 +39,8 @@ enum Action {
     Show {
         /// The output of `prepare`
         file: PathBuf,
+        #[command(flatten)]
+        network: network::Arguments,
     },
     /// Send a prepared change. It takes effect when a second dispatcher sends the same
     #[command(after_help = EXIT_STATUS_HELP)]
@@ -49,6 +51,8 @@ enum Action {
         /// the track that it adds. Without this option the command lists them
         #[arg(long, value_name = "ID,...", value_delimiter = ',')]
         ending_restrictions: Vec<u32>,
+        #[command(flatten)]
+        network: network::Arguments,
         #[command(flatten)]
         console: ConsoleArguments,
     },
@@ -70,16 +74,19 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let mut config = arguments.cluster.load_config()?;
     match arguments.action {
         Action::Prepare(arguments) => prepare::run(&config, *arguments)?,
-        Action::Show { file } => print_change(&config, &read_change_file(&file)?, &file)?,
+        Action::Show { file, network } => {
+            print_change(&config, &read_change_file(&file)?, &file, &network)?
+        }
         Action::Confirm {
             file,
             ending_restrictions,
+            network,
             console,
         } => {
             let change = read_change_file(&file)?;
             let mut console = console.connect(&config)?;
             download_changes(&mut console, &mut config)?;
-            print_change(&config, &change, &file)?;
+            print_change(&config, &change, &file, &network)?;
             restrictions::check_ending_restrictions(
                 &mut console,
                 &config,
@@ -112,13 +119,23 @@ fn export_layout(config: &ClusterConfig, output: &Path) -> Result<()> {
     Ok(layout.save(output)?)
 }
 
-fn print_change(config: &ClusterConfig, change: &Change, path: &Path) -> Result<()> {
-    let text = describe_change(config, change).with_context(|| path.display().to_string())?;
+fn print_change(
+    config: &ClusterConfig,
+    change: &Change,
+    path: &Path,
+    network: &network::Arguments,
+) -> Result<()> {
+    let text =
+        describe_change(config, change, network).with_context(|| path.display().to_string())?;
     Ok(io::stdout().write_all(text.as_bytes())?)
 }
 
 /// Checks `change`, and returns its difference.
-fn describe_change(config: &ClusterConfig, change: &Change) -> Result<String> {
+fn describe_change(
+    config: &ClusterConfig,
+    change: &Change,
+    network: &network::Arguments,
+) -> Result<String> {
     let layout = config.load_layout()?;
     config
         .check_number(change)
@@ -129,6 +146,7 @@ fn describe_change(config: &ClusterConfig, change: &Change) -> Result<String> {
     let (next, next_layout) = config
         .check_change(&layout, change)
         .map_err(|cause| anyhow!(cause))?;
+    network.check_change(config, change)?;
     let replica = change.amendment.replica.as_ref();
     if let Some(name) = replica.and_then(|replica| replica.implementation.as_deref()) {
         vumara_execution::Implementation::find(name)?;

@@ -4,11 +4,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use vumara_change::Change;
 use vumara_config::{ClusterConfig, NetworkConfig, NetworkDirectory};
 use vumara_layout::Layout;
 
 #[derive(clap::Args)]
-#[group(id = "network_arguments", multiple = true, requires = "layout")]
+#[group(id = "network_arguments", multiple = true)]
 pub struct Arguments {
     /// The network file, which a layout with borders needs [default: the network.toml above the
     /// cluster's directory, if it lists the cluster]
@@ -38,13 +39,13 @@ impl Arguments {
         Ok(config.filter(|it| it.find_cluster(cluster.cluster_id).is_some()))
     }
 
-    /// Checks the network in which `cluster` has `next` instead of the layout `current`.
-    pub fn check_layout(
-        &self,
-        cluster: &ClusterConfig,
-        current: &Layout,
-        next: Layout,
-    ) -> Result<()> {
+    /// Checks the network in which `cluster` has applied `change`, if that has a layout.
+    pub fn check_change(&self, cluster: &ClusterConfig, change: &Change) -> Result<()> {
+        if !change.has_layout_change() {
+            return Ok(());
+        }
+        let current = cluster.load_layout()?;
+        let next = current.apply_changes([&change.layout])?;
         let Some(config) = self.load_config(cluster)? else {
             let border_count = current.borders().len().max(next.borders().len());
             ensure!(

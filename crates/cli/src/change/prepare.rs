@@ -101,11 +101,6 @@ pub fn run(config: &ClusterConfig, arguments: Arguments) -> Result<()> {
             .with_context(|| path.display().to_string())?;
         difference.origin = target.origin().filter(|_| !layout.has_origin());
         change = config.create_change(&layout, difference)?;
-        (arguments.network).check_layout(
-            config,
-            &layout,
-            layout.apply_changes([&change.layout])?,
-        )?;
     }
     change.upgrade = arguments.upgrade.prepare_upgrade(config)?;
     change.added_guest_count = arguments.add_guest_dispatchers;
@@ -129,7 +124,7 @@ pub fn run(config: &ClusterConfig, arguments: Arguments) -> Result<()> {
         "nothing differs from configuration_number={}",
         config.number()
     );
-    let text = super::describe_change(config, &change)?;
+    let text = super::describe_change(config, &change, &arguments.network)?;
     write_change_file(&arguments.output, &change)?;
     Ok(writeln!(
         io::stdout(),

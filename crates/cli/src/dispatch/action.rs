@@ -3,14 +3,15 @@
 use anyhow::{Result, ensure};
 use vumara_authority::{
     BlockId, Command, Device, DispatcherId, Layout, MAX_PASSAGE_SPEED_KMH,
-    MAX_RESTRICTION_BLOCK_COUNT, Restriction, RestrictionId, Serial, TrainId,
+    MAX_RESTRICTION_BLOCK_COUNT, Restriction, RestrictionId, TrainId,
 };
 use vumara_observer::audit::get_restricted_blocks;
 
 use super::order::Order;
 use super::selection::{Selection, find_block};
+use super::serials::AreaSerial;
 
-#[derive(clap::Subcommand)]
+#[derive(Clone, clap::Subcommand)]
 pub enum Action {
     /// Stop trains inside and before blocks
     Stop(Area),
@@ -40,7 +41,7 @@ pub enum Action {
         ids: Vec<u32>,
         /// Lift them only if they have these serials: one per ID, separated by commas
         #[arg(long = "serial", value_name = "SERIAL", value_delimiter = ',')]
-        serials: Vec<Serial>,
+        serials: Vec<AreaSerial>,
     },
     /// Let a train pass blocks with unknown detection once, on sight. Needs two dispatchers
     PermitOnSight {
@@ -62,7 +63,7 @@ pub enum Action {
         closure: Option<u32>,
         /// Act only if the closure has this serial
         #[arg(long, requires = "closure")]
-        serial: Option<Serial>,
+        serial: Option<AreaSerial>,
         /// The train that holds the blocks now. Each is reserved for TRAIN when it is released
         #[arg(long, value_name = "TRAIN")]
         giver: Option<u32>,
@@ -125,7 +126,7 @@ pub enum Action {
     },
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Area {
     #[command(flatten)]
     pub selection: Selection,
@@ -133,32 +134,35 @@ pub struct Area {
     options: RestrictionOptions,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, Default, clap::Args)]
 pub struct RestrictionOptions {
     /// The restriction's identifier; a large area also takes the following ones [default: random]
     #[arg(long)]
-    id: Option<u32>,
+    pub id: Option<u32>,
+    /// Whether the console has drawn `id`, so that another may replace it if it is in use.
+    #[arg(skip)]
+    pub is_id_random: bool,
     /// Why the restriction is imposed, in up to 200 bytes
     #[arg(long, value_name = "TEXT")]
-    reason: Option<String>,
+    pub reason: Option<String>,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct TrainArgument {
     /// The train's index
     train: u32,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct RemovalArguments {
     #[command(flatten)]
-    train: TrainArgument,
+    pub train: TrainArgument,
     /// Act only if the removal has this serial
     #[arg(long)]
-    serial: Option<Serial>,
+    pub serial: Option<AreaSerial>,
 }
 
-#[derive(clap::Subcommand)]
+#[derive(Clone, clap::Subcommand)]
 pub enum DeviceArgument {
     /// A train, by index
     Train { index: u32 },
@@ -193,11 +197,58 @@ impl Action {
             )
     }
 
+    pub fn has_reasons(&self) -> bool {
+        matches!(self, Self::List { reasons: true })
+    }
+
     pub fn is_stop(&self) -> bool {
         matches!(
             self,
             Self::Stop(_) | Self::StopTrain { .. } | Self::StopAll(_)
         )
+    }
+
+    /// Returns what selects the action's blocks, if it has any.
+    pub fn to_selection(&self) -> Option<Selection> {
+        match self {
+            Self::Yield { block, .. }
+            | Self::ShowBlock { block }
+            | Self::RevokeKeys(DeviceArgument::Sensor { block }) => {
+                Some(Selection::from_name(block))
+            }
+            _ => self.clone().get_selection_mut().cloned(),
+        }
+    }
+
+    pub fn get_selection_mut(&mut self) -> Option<&mut Selection> {
+        match self {
+            Self::Stop(area) | Self::Close(area) | Self::LimitSpeed { area, .. } => {
+                Some(&mut area.selection)
+            }
+            Self::PermitOnSight { selection, .. } | Self::PermitPassage { selection, .. } => {
+                Some(selection)
+            }
+            _ => None,
+        }
+    }
+
+    pub fn get_options_mut(&mut self) -> Option<&mut RestrictionOptions> {
+        match self {
+            Self::Stop(area) | Self::Close(area) | Self::LimitSpeed { area, .. } => {
+                Some(&mut area.options)
+            }
+            Self::StopTrain { options, .. } | Self::StopAll(options) => Some(options),
+            _ => None,
+        }
+    }
+
+    pub fn get_serials(&self) -> &[AreaSerial] {
+        match self {
+            Self::Lift { serials, .. } => serials,
+            Self::PermitPassage { serial, .. } => serial.as_slice(),
+            Self::CompleteRemoval(removal) | Self::Reinstate(removal) => removal.serial.as_slice(),
+            _ => &[],
+        }
     }
 
     /// Whether the reply can name blocks that the arguments do not.
@@ -237,15 +288,10 @@ impl Action {
             }
             Self::StopAll(options) => return options.create_plan(Restriction::StopAll),
             Self::Lift { ids, serials } => {
-                ensure!(
-                    serials.is_empty() || serials.len() == ids.len(),
-                    "--serial needs one value per identifier, but serial_count={} and id_count={}",
-                    serials.len(),
-                    ids.len()
-                );
+                check_serial_count(ids, serials)?;
                 let commands = (ids.iter().enumerate()).map(|(index, &id)| {
                     let id = RestrictionId(id);
-                    add_serial(Command::Lift { id }, serials.get(index).copied())
+                    add_serial(Command::Lift { id }, serials.get(index))
                 });
                 return Ok(Plan::Send(commands.collect()));
             }
@@ -285,7 +331,7 @@ impl Action {
                     closure: closure.map(RestrictionId),
                     giver: giver.map(TrainId),
                 },
-                *serial,
+                serial.as_ref(),
             ),
             Self::Yield {
                 train,
@@ -311,11 +357,11 @@ impl Action {
             },
             Self::CompleteRemoval(removal) => {
                 let train = removal.train.to_id();
-                add_serial(Command::CompleteRemoval { train }, removal.serial)
+                add_serial(Command::CompleteRemoval { train }, removal.serial.as_ref())
             }
             Self::Reinstate(removal) => {
                 let train = removal.train.to_id();
-                add_serial(Command::ReinstateTrain { train }, removal.serial)
+                add_serial(Command::ReinstateTrain { train }, removal.serial.as_ref())
             }
             Self::RevokeKeys(device) => Command::RevokeKeys {
                 device: match device {
@@ -342,9 +388,19 @@ impl Action {
     }
 }
 
-fn add_serial(command: Command, serial: Option<Serial>) -> Command {
+pub fn check_serial_count(ids: &[u32], serials: &[AreaSerial]) -> Result<()> {
+    ensure!(
+        serials.is_empty() || serials.len() == ids.len(),
+        "--serial needs one value per identifier, but serial_count={} and id_count={}",
+        serials.len(),
+        ids.len()
+    );
+    Ok(())
+}
+
+fn add_serial(command: Command, serial: Option<&AreaSerial>) -> Command {
     match serial {
-        Some(serial) => command.with_serial(serial),
+        Some(serial) => command.with_serial(serial.serial),
         None => command,
     }
 }
@@ -383,13 +439,14 @@ impl RestrictionOptions {
         Ok(Plan::Impose(Order {
             restriction,
             first_id: self.id,
+            is_id_random: self.is_id_random,
             reason: self.reason.clone(),
         }))
     }
 }
 
 impl TrainArgument {
-    fn to_id(&self) -> TrainId {
+    pub fn to_id(&self) -> TrainId {
         TrainId(self.train)
     }
 }

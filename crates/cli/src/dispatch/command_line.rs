@@ -21,7 +21,10 @@ impl Report<'_> {
     }
 
     fn format_command(&self, command: &Command, serial: Option<Serial>) -> String {
-        let serial = serial.map_or_else(String::new, |serial| format!(" --serial {serial}"));
+        let serial = serial.map_or_else(String::new, |serial| match self.area {
+            Some(area) => format!(" --serial {area}:{serial}"),
+            None => format!(" --serial {serial}"),
+        });
         match command {
             Command::WithSerial { serial, command } => self.format_command(command, Some(*serial)),
             Command::Yield {
@@ -57,7 +60,12 @@ impl Report<'_> {
                     format!("revoke-keys sensor {}", self.format_arguments(&[*block]))
                 }
                 Device::Train(train) => format!("revoke-keys train {}", train.0),
-                Device::Dispatcher(index) => format!("revoke-keys dispatcher {}", index.0),
+                Device::Dispatcher(index) => {
+                    let area = self
+                        .area
+                        .map_or_else(String::new, |it| format!(" --area {it}"));
+                    format!("revoke-keys dispatcher {}{area}", index.0)
+                }
             },
             Command::PermitPassage {
                 train,

@@ -10,7 +10,7 @@ use super::output::Report;
 use super::session::Exchange;
 
 impl Report<'_> {
-    pub fn format_json(&self, has_reasons: bool) -> serde_json::Result<String> {
+    pub fn to_json(&self, has_reasons: bool) -> Value {
         let results = (self.exchanges.iter().zip(self.closure_checks)).map(|(exchange, check)| {
             let mut result = self.convert_exchange(exchange, has_reasons);
             match check {
@@ -27,7 +27,7 @@ impl Report<'_> {
         if self.progress.is_incomplete() {
             document["is_incomplete"] = json!(true);
         }
-        Ok(serde_json::to_string_pretty(&document)? + "\n")
+        document
     }
 
     /// A query for details has the `command` and `reply` of the plain query, and the rest beside them.

@@ -5,8 +5,10 @@ mod blocks;
 mod closure;
 mod command_line;
 mod configuration;
+mod execution;
 mod json;
 mod lists;
+mod network;
 mod order;
 mod output;
 mod selection;
@@ -19,7 +21,6 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
-use vumara_authority::Command;
 use vumara_client::{Micros, read_monotonic_us};
 use vumara_protocol::AnswerCertificate;
 use vumara_storage::{FileSystem, OsFileSystem};
@@ -28,17 +29,22 @@ use crate::arguments::ClusterArgument;
 use crate::console::{Console, ConsoleArguments, EXIT_STATUS_HELP, Status};
 use action::{Action, Plan};
 use configuration::KnownConfiguration;
-use order::Progress;
-use serials::SerialObject;
+use execution::Execution;
 use session::Session;
 
+const UNKNOWN_RESULT_ADVICE: &str = "The last command may or may not take effect. Once the cluster \
+    answers, `list` or a `show-` command settles it and shows the state.";
+
 #[derive(clap::Args)]
-#[command(after_help = EXIT_STATUS_HELP)]
+#[command(after_help = format!("{EXIT_STATUS_HELP}\n  6  In a network: the dispatchers of another area must act"))]
 pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterArgument,
     #[command(flatten)]
     console: ConsoleArguments,
+    /// If --cluster is a network: address only this area. May be repeated
+    #[arg(long, global = true, value_name = "NAME")]
+    area: Vec<String>,
     /// Print the result as JSON
     #[arg(long, global = true)]
     json: bool,
@@ -51,82 +57,71 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let started_us = read_monotonic_us();
+    if let Some(listing) = arguments.cluster.load_network_listing()? {
+        return network::run(&arguments, &listing, started_us);
+    }
+    let action = &arguments.action;
+    let serial_areas = action.get_serials().iter().flat_map(|it| &it.area);
+    if let Some(area) = arguments.area.iter().chain(serial_areas).next() {
+        bail!("area={area:?} needs a network as --cluster, so no command was sent");
+    }
     let config = arguments.cluster.load_initial_config()?;
-    let mut known = KnownConfiguration::load(config, &arguments.action)?;
+    let mut known = KnownConfiguration::load(config, action)?;
     let (console, plan) = connect_and_plan(&arguments, &mut known, started_us)?;
-    let certificate_file = (arguments.certificate.as_ref())
-        .map(|path| {
-            File::create_new(path)
-                .with_context(|| format!("--certificate {}: no command was sent", path.display()))
-        })
-        .transpose()?;
+    let certificate_file = arguments.create_certificate_file()?;
 
     // Output follows the last command, so that a closed pipe cannot leave an area half stopped.
-    let (mut session, mut progress) = (Session::new(console), Progress::default());
-    let action = &arguments.action;
-    let failure = execute_plan(&mut session, &mut progress, &mut known, action, &plan).err();
-    if failure.is_none() {
-        session.read_own_serials(&progress.ids);
-    }
-    let Session {
-        mut console,
-        exchanges,
-        serials,
-    } = session;
-    let layout = known.get_layout().filter(|_| failure.is_none());
-    let closure_checks = closure::check_closures(&mut console, &exchanges, layout);
-    let prints_lifetime = !arguments.json && exchanges.iter().any(output::states_lifetime);
-    let max_lifetime_ms = (prints_lifetime && failure.is_none())
-        .then(|| known.fetch_max_lifetime_ms(&mut console))
-        .flatten();
-    let status = (exchanges.iter())
-        .map(|exchange| Status::from_reply(&exchange.reply))
-        .chain(progress.selector_errors.iter().map(|_| Status::Refused))
-        .chain(failure.as_ref().map(|_| Status::Unknown))
-        .fold(Status::Applied, Status::max);
-    let report = output::Report {
-        status,
-        plan: &plan,
-        exchanges: &exchanges,
-        progress: &progress,
-        serials: &serials,
-        closure_checks: &closure_checks,
-        max_lifetime_ms,
-        layout: known.get_layout(),
-    };
+    let mut session = Session::new(console);
+    let execution = Execution::run(&mut session, &mut known, action, plan, !arguments.json);
+    let report = execution.create_report(&known, None);
     let text = match arguments.json {
-        true => report.format_json(matches!(action, Action::List { reasons: true }))?,
+        true => format_json(&report.to_json(action.has_reasons()))?,
         false => report.format_text(),
     };
-    let print_result = io::stdout().write_all(text.as_bytes());
-    if let Some(error) = failure {
+    let (status, print_result) = (report.status, io::stdout().write_all(text.as_bytes()));
+    if let Some(error) = &execution.failure {
         print_diagnostic!("error: {error:#}");
-        print_diagnostic!(
-            "The last command may or may not take effect. Once the cluster answers, `list` or a \
-             `show-` command settles it and shows the state."
-        );
+        print_diagnostic!("{UNKNOWN_RESULT_ADVICE}");
     }
-    if let Some((file, path)) = certificate_file.zip(arguments.certificate) {
-        let checks = closure_checks.iter().flatten();
-        let certificates = Vec::from_iter(
-            (exchanges.iter().map(|exchange| &exchange.certificate))
-                .chain(checks.filter_map(closure::ClosureCheck::get_certificate)),
-        );
-        write_certificates(file, &path, &certificates)
-            .context("the commands were sent, but their certificates cannot be written")?;
-        if let Some(last) = certificates.last() {
-            known.save_links(&mut console, last);
-        }
-    }
-    if max_lifetime_ms.is_some() {
-        known.save_missed_links(&mut console);
-    }
-    if let Err(error) = print_result
-        && error.kind() != io::ErrorKind::BrokenPipe
-    {
-        bail!("the commands were sent, but their result cannot be printed: {error}");
-    }
+    arguments.save_certificates(certificate_file, &execution.list_certificates())?;
+    execution.save_links(&mut session, &mut known, arguments.certificate.is_some());
+    check_print_result(print_result)?;
     Ok(status.to_exit_code())
+}
+
+impl Arguments {
+    fn create_certificate_file(&self) -> Result<Option<File>> {
+        let create_file = |path: &PathBuf| {
+            File::create_new(path)
+                .with_context(|| format!("--certificate {}: no command was sent", path.display()))
+        };
+        self.certificate.as_ref().map(create_file).transpose()
+    }
+
+    fn save_certificates(
+        &self,
+        file: Option<File>,
+        certificates: &[AnswerCertificate],
+    ) -> Result<()> {
+        (file.zip(self.certificate.as_ref()))
+            .map_or(Ok(()), |(file, path)| {
+                write_certificates(file, path, certificates)
+            })
+            .context("the commands were sent, but their certificates cannot be written")
+    }
+}
+
+fn format_json(document: &serde_json::Value) -> serde_json::Result<String> {
+    Ok(serde_json::to_string_pretty(document)? + "\n")
+}
+
+fn check_print_result(result: io::Result<()>) -> Result<()> {
+    match result {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
+            bail!("the commands were sent, but their result cannot be printed: {error}")
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Resolves names in the cluster's current layout. Only a stop whose names the console knows does
@@ -155,55 +150,10 @@ fn connect_and_plan(
     Ok((console, plan))
 }
 
-fn execute_plan(
-    session: &mut Session,
-    progress: &mut Progress,
-    known: &mut KnownConfiguration,
-    action: &Action,
-    plan: &Plan,
-) -> Result<()> {
-    let mut result = match (plan, action) {
-        (Plan::Impose(order), Action::Stop(area)) => {
-            order.impose_stop(session, progress, known, &area.selection)
-        }
-        (Plan::Impose(order), _) => order.impose(session, progress),
-        (Plan::Send(commands), _) => {
-            (commands.iter().cloned()).try_for_each(|command| send_with_details(session, command))
-        }
-        (Plan::List(first_query), _) => (session.read_pages(first_query))
-            .and_then(|()| session.read_proposal_serials())
-            .map_err(Into::into),
-    };
-    if action.lists_blocks() {
-        // A change may have been applied meanwhile. Without it the replies cannot be printed.
-        result = result.and_then(|()| known.update_layout(&mut session.console).map(drop));
-        if result.is_err() {
-            session.exchanges.clear();
-        }
-    }
-    result
-}
-
-/// Sends `command` after the queries that its output needs.
-fn send_with_details(session: &mut Session, command: Command) -> Result<()> {
-    if let Some(object) = SerialObject::from_command(&command) {
-        session.read_serial(object)?;
-    }
-    if let Command::ShowRestriction { id } = command
-        && let Some(details) = session.read_restriction_details(id)?
-        && !details.summary.is_in_force
-    {
-        // Unlike a repetition of `command`, this waits for reports only if they can change the reply.
-        (session.console.client).check_closure(id, session.console.timeout)?;
-        return Ok(session.send_command_once(command)?);
-    }
-    Ok(session.send_command(command)?)
-}
-
 fn write_certificates(
     file: File,
     path: &Path,
-    certificates: &[&AnswerCertificate],
+    certificates: &[AnswerCertificate],
 ) -> io::Result<()> {
     let mut writer = BufWriter::new(file);
     for certificate in certificates {

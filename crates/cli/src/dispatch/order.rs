@@ -17,7 +17,7 @@ use super::session::{Exchange, Session};
 
 /// Random identifiers need no query before a stop, and a repeated `lift` is unlikely to find a
 /// newer restriction under the same one. Six digits can be read aloud.
-const RANDOM_IDS: Range<u32> = 100_000..1_000_000;
+pub const RANDOM_IDS: Range<u32> = 100_000..1_000_000;
 const MAX_ID_RETRY_COUNT: usize = 32;
 
 pub struct Order {
@@ -25,6 +25,8 @@ pub struct Order {
     pub restriction: Restriction,
     /// Without it, identifiers are random.
     pub first_id: Option<u32>,
+    /// Whether random identifiers replace those from `first_id` that are in use.
+    pub is_id_random: bool,
     pub reason: Option<String>,
 }
 
@@ -46,6 +48,17 @@ pub struct Progress {
 }
 
 impl Progress {
+    /// Whether all of the order is imposed, by this invocation or an earlier one.
+    pub fn is_complete(&self) -> bool {
+        !self.ids.is_empty() && self.missing_count == 0 && !self.is_incomplete()
+    }
+
+    /// Whether `exchange` was refused only because an earlier invocation has imposed that part.
+    pub fn is_repetition(&self, exchange: &Exchange) -> bool {
+        exchange.reply == CommandReply::Refused(CommandRefusal::IdentifierInUse)
+            && matches!(&exchange.command, Command::Impose { id, .. } | Command::ImposeWithReason { id, .. } if self.ids.contains(id))
+    }
+
     /// An order of one restriction that fails needs no more than its refusal or error.
     pub fn is_incomplete(&self) -> bool {
         match self.ids.len() {
@@ -136,7 +149,7 @@ impl Order {
             reply: CommandReply::Refused(CommandRefusal::IdentifierInUse),
             ..
         }) = (session.exchanges.last())
-            .filter(|_| self.first_id.is_some() && progress.foreign_restriction.is_none())
+            .filter(|_| self.has_fixed_ids() && progress.foreign_restriction.is_none())
         else {
             return Ok(false);
         };
@@ -224,6 +237,10 @@ impl Order {
         Ok(true)
     }
 
+    fn has_fixed_ids(&self) -> bool {
+        self.first_id.is_some() && !self.is_id_random
+    }
+
     fn create_part(&self, blocks: &[BlockId]) -> Restriction {
         let blocks = blocks.to_vec();
         match self.restriction {
@@ -245,7 +262,7 @@ impl Order {
     ) -> Result<RestrictionId> {
         let mut retry_count = 0;
         loop {
-            let id = RestrictionId(match self.first_id {
+            let id = RestrictionId(match self.first_id.filter(|_| retry_count == 0) {
                 Some(first_id) => (first_id.checked_add(index as u32))
                     .with_context(|| format!("--id {first_id} leaves too few identifiers"))?,
                 None => rand::random_range(RANDOM_IDS),
@@ -261,7 +278,7 @@ impl Order {
             })?;
             let is_in_use =
                 *session.get_last_reply() == CommandReply::Refused(CommandRefusal::IdentifierInUse);
-            if !is_in_use || self.first_id.is_some() || retry_count == MAX_ID_RETRY_COUNT {
+            if !is_in_use || self.has_fixed_ids() || retry_count == MAX_ID_RETRY_COUNT {
                 return Ok(id);
             }
             session.exchanges.pop();

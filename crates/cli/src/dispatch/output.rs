@@ -30,6 +30,8 @@ pub struct Report<'a> {
     pub max_lifetime_ms: Option<u64>,
     /// Present if a command or reply can name a block.
     pub layout: Option<&'a Layout>,
+    /// The area's name, if the report is a part of a network's.
+    pub area: Option<&'a str>,
 }
 
 impl Report<'_> {
@@ -122,7 +124,7 @@ impl Report<'_> {
             _ if self.status != Status::Applied => return lines,
             _ => {}
         }
-        if !ids.is_empty() {
+        if !ids.is_empty() && self.area.is_none() {
             let serials: Option<Vec<_>> = (ids.iter())
                 .map(|&id| Some(self.find_restriction_serial(id)?.to_string()))
                 .collect();
@@ -159,6 +161,12 @@ impl Report<'_> {
                     receiver.0
                 )]
             }
+            _ if self.area.is_some() && self.progress.is_repetition(exchange) => Vec::from_iter(
+                exchange
+                    .earlier_closure
+                    .is_none()
+                    .then(|| format!("Already imposed: {command}.")),
+            ),
             CommandReply::Refused(reason) => {
                 let mut lines = vec![format!("Refused: {command}: {reason}.")];
                 if let CommandRefusal::UnknownRestriction
@@ -219,6 +227,13 @@ impl Report<'_> {
                 .collect(),
             CommandReply::Trains { entries, .. } => entries
                 .iter()
+                // Every area has every train of the network.
+                .filter(|it| {
+                    self.area.is_none()
+                        || it.record != TrainRecord::default()
+                        || it.passage_count > 0
+                        || !it.name.is_empty()
+                })
                 .map(|entry| self.describe_train(entry))
                 .collect(),
             CommandReply::Passages { entries } => entries

@@ -1,13 +1,13 @@
-//! Selects blocks by name, name prefix or map rectangle.
+//! Selects blocks by name, name prefix, route or map rectangle.
 
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::NonEmptyStringValueParser;
-use vumara_layout::{BlockId, Layout, Point, normalize_name};
+use vumara_layout::{BlockId, Layout, Origin, Point, Route, normalize_name};
 
 /// The union of all selectors.
-#[derive(clap::Args)]
+#[derive(Clone, Default, clap::Args)]
 #[group(id = "selection", required = true, multiple = true)]
 pub struct Selection {
     /// Block names, as in the layout
@@ -19,13 +19,79 @@ pub struct Selection {
     /// Every block that touches this map rectangle: two corners, in metres. May be repeated
     #[arg(long, value_name = "X1,Y1,X2,Y2", allow_hyphen_values = true)]
     rectangle: Vec<Rectangle>,
+    /// Every block of this declared route. May be repeated
+    #[arg(long, value_name = "NAME")]
+    route: Vec<String>,
+    #[arg(skip)]
+    scope: Option<AreaScope>,
+}
+
+/// What applies a selection of a network to one area.
+#[derive(Clone, Default)]
+pub struct AreaScope {
+    /// This area's segments of the routes that pass through several.
+    pub crossing_routes: Vec<Route>,
+    /// The origin to which rectangles refer.
+    pub map_origin: Option<Origin>,
 }
 
 impl Selection {
-    /// Returns the live blocks in ascending order. A selector that matches nothing is an error.
+    pub fn from_name(name: &str) -> Self {
+        Self {
+            names: vec![name.to_owned()],
+            ..Self::default()
+        }
+    }
+
+    pub fn with_scope(&self, scope: AreaScope) -> Self {
+        Self {
+            scope: Some(scope),
+            ..self.clone()
+        }
+    }
+
+    pub fn has_routes(&self) -> bool {
+        !self.route.is_empty()
+    }
+
+    /// Whether a change can add blocks to the selection in any area.
+    pub fn has_patterns(&self) -> bool {
+        !self.prefix.is_empty() || !self.rectangle.is_empty()
+    }
+
+    /// Returns for each selector whether it concerns the area of `layout`.
+    pub fn list_concerns(&self, layout: &Layout) -> Vec<bool> {
+        let mut concerns = Vec::from_iter(self.match_selectors(layout).map(|it| it.is_ok()));
+        for (is_concerned, name) in concerns[self.names.len()..].iter_mut().zip(&self.route) {
+            *is_concerned = self.find_route(layout, name).is_some();
+        }
+        concerns
+    }
+
+    /// Returns each selector's error for the case that it matches nothing.
+    pub fn list_errors(&self) -> Vec<anyhow::Error> {
+        Vec::from_iter((self.match_selectors(&Layout::default())).filter_map(Result::err))
+    }
+
+    /// Drops the names and routes of other areas. `concerns` is as from [`Self::list_concerns`].
+    pub fn retain_selectors(&mut self, concerns: &[bool]) {
+        let mut concerns = concerns.iter();
+        self.names.retain(|_| concerns.next() == Some(&true));
+        self.route.retain(|_| concerns.next() == Some(&true));
+    }
+
+    /// Returns the live blocks in ascending order. A selector that matches nothing is an error,
+    /// except for a prefix or rectangle in an area of a network, since it may match in another.
     pub fn find_blocks(&self, layout: &Layout) -> Result<Vec<BlockId>> {
-        let matches = self.match_selectors(layout).collect::<Result<Vec<_>>>()?;
-        Ok(merge_matches(matches))
+        let first_pattern_index = self.names.len() + self.route.len();
+        let matches = (self.match_selectors(layout).enumerate())
+            .filter(|(index, it)| {
+                it.is_ok() || *index < first_pattern_index || self.scope.is_none()
+            })
+            .map(|(_, blocks)| blocks);
+        let blocks = merge_matches(matches.collect::<Result<Vec<_>>>()?);
+        ensure!(!blocks.is_empty(), "the selection matches no block");
+        Ok(blocks)
     }
 
     /// Like [`Self::find_blocks`], but skips a selector that matches nothing.
@@ -46,8 +112,38 @@ impl Selection {
         .collect()
     }
 
+    fn find_route<'a>(&'a self, layout: &'a Layout, name: &str) -> Option<&'a Route> {
+        let crossing_routes = self.scope.iter().flat_map(|it| &it.crossing_routes);
+        let name = normalize_name(name);
+        (layout.routes().iter().chain(crossing_routes)).find(|route| route.name == name)
+    }
+
+    fn match_route(&self, layout: &Layout, name: &str) -> Result<Vec<BlockId>> {
+        let route = (self.find_route(layout, name))
+            .with_context(|| format!("--route {name:?} is not the name of a declared route"))?;
+        let find_live_block = |&segment| {
+            (layout.contains_segment(segment))
+                .then(|| layout.segment_block(segment))
+                .filter(|&block| !layout.is_retired(block))
+                .with_context(|| format!("--route {name:?} has track that a change has replaced"))
+        };
+        route.segments.iter().map(find_live_block).collect()
+    }
+
+    /// Converts a position in `layout` to the coordinates of the rectangles.
+    fn convert_point(&self, layout: &Layout, point: Point) -> Point {
+        let map_origin = self.scope.as_ref().and_then(|scope| scope.map_origin);
+        match layout.origin().zip(map_origin) {
+            Some((origin, map_origin)) if origin != map_origin => {
+                (origin.to_coordinate().locate_position(point)).project(map_origin.to_coordinate())
+            }
+            _ => point,
+        }
+    }
+
     fn match_selectors(&self, layout: &Layout) -> impl Iterator<Item = Result<Vec<BlockId>>> {
         let names = (self.names.iter()).map(|name| Ok(vec![find_block(layout, name)?]));
+        let routes = self.route.iter().map(|name| self.match_route(layout, name));
         let prefixes = self.prefix.iter().map(|prefix| {
             let prefix = normalize_name(prefix);
             filter_blocks(layout, format!("--prefix {prefix:?}"), |block| {
@@ -62,12 +158,14 @@ impl Selection {
             );
             filter_blocks(layout, selector, |block| {
                 layout.block_segments(block).step_by(2).any(|segment| {
-                    (layout.segment_polyline(segment).windows(2))
-                        .any(|pair| rectangle.intersects_line(pair[0], pair[1]))
+                    layout.segment_polyline(segment).windows(2).any(|pair| {
+                        let [start, end] = [0, 1].map(|it| self.convert_point(layout, pair[it]));
+                        rectangle.intersects_line(start, end)
+                    })
                 })
             })
         });
-        names.chain(prefixes).chain(rectangles)
+        names.chain(routes).chain(prefixes).chain(rectangles)
     }
 }
 
@@ -151,9 +249,8 @@ mod tests {
         let layout = Layout::from_bytes(text).unwrap();
         for (corners, expected) in [("190,5,210,15", &[BlockId(0)][..]), ("190,-2,210,2", &[])] {
             let selection = Selection {
-                names: Vec::new(),
-                prefix: Vec::new(),
                 rectangle: vec![corners.parse().unwrap()],
+                ..Selection::default()
             };
             assert_eq!(selection.list_matches(&layout), expected);
         }

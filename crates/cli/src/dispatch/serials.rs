@@ -4,6 +4,7 @@
 //! affect. So it is read first: an outdated one only gets that command refused.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::str::FromStr;
 
 use vumara_authority::{Command, CommandReply, RestrictionDetails, RestrictionId, Serial, TrainId};
 use vumara_client::ClientError;
@@ -11,6 +12,31 @@ use vumara_client::ClientError;
 use super::session::Session;
 
 pub type Serials = BTreeMap<SerialObject, Serial>;
+
+/// The value of `--serial`. Each area has its own serials, so in a network it is `AREA:SERIAL`.
+#[derive(Clone)]
+pub struct AreaSerial {
+    pub area: Option<String>,
+    pub serial: Serial,
+}
+
+impl AreaSerial {
+    pub fn applies_to(&self, area: &str) -> bool {
+        self.area.as_ref().is_none_or(|it| it == area)
+    }
+}
+
+impl FromStr for AreaSerial {
+    type Err = <Serial as FromStr>::Err;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (area, serial) = (text.split_once(':')).map_or((None, text), |it| (Some(it.0), it.1));
+        Ok(Self {
+            area: area.map(str::to_owned),
+            serial: serial.parse()?,
+        })
+    }
+}
 
 /// What has a serial.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -14,13 +14,14 @@ use crate::network::{RunningNetwork, create_line, create_options, divide_blocks}
 use crate::support::{TIMEOUT, run_vumara, wait_until};
 use crate::train::{Train, run_to_ends};
 
-fn run_command(network: &RunningNetwork, arguments: &str) -> String {
-    let output = run_vumara(network.directory.path(), arguments.split(' '));
+pub fn run_command(network: &RunningNetwork, arguments: &str) -> String {
+    let output = run_vumara(network.directory.path(), arguments.split_whitespace());
     String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
 }
 
-fn apply_change(network: &RunningNetwork, area: u32, options: &str) {
-    let cluster = format!("--cluster area-{area}");
+/// `prepare` gets `options`, and every step gets `shared_options`.
+pub fn apply_change(network: &RunningNetwork, area: u32, options: &str, shared_options: &str) {
+    let cluster = format!("--cluster area-{area} {shared_options}");
     let mut output = run_command(
         network,
         &format!("change prepare {cluster} {options} --output {area}.change"),
@@ -33,6 +34,22 @@ fn apply_change(network: &RunningNetwork, area: u32, options: &str) {
         );
     }
     assert!(output.contains("Configuration 1 is in force"), "{output}");
+}
+
+/// Without `neighbour`, the border of area 0 does not pair up.
+fn assert_network_is_checked(network: &RunningNetwork, neighbour: &str) {
+    let options = format!("--layout area-0.json {neighbour} --output unpaired.change");
+    run_command(
+        network,
+        &format!("change prepare --cluster area-0 {options}"),
+    );
+    for step in ["show", "confirm"] {
+        let output = run_command(
+            network,
+            &format!("change {step} unpaired.change --cluster area-0"),
+        );
+        assert!(output.contains("the layout does not fit"), "{output}");
+    }
 }
 
 #[test]
@@ -83,10 +100,14 @@ fn two_running_clusters_gain_a_border_by_changes() {
         let error = train.client.send_request(&crossing, TIMEOUT).unwrap_err();
         assert!(error.to_string().contains("does not follow"), "{error}");
         let neighbour = format!("--neighbour-layout area-{other}=area-{other}.json");
+        if area == 0 {
+            assert_network_is_checked(&network, &neighbour);
+        }
         apply_change(
             &network,
             area,
-            &format!("--layout area-{area}.json {neighbour}"),
+            &format!("--layout area-{area}.json"),
+            &neighbour,
         );
         train.wait_for_permission_end(Some(2));
         network.config = NetworkServiceConfig::load(network.directory.path()).unwrap();
@@ -104,7 +125,7 @@ fn client_with_older_files_follows_each_chain_and_stores_its_links() {
     (config.services.iter_mut()).for_each(|it| it.link_directory = links.path().into());
     let (key_file, mut keys) = (network.directory.path().join("0.keys"), String::new());
     for area in 0..2 {
-        apply_change(&network, area, "--add-trains 1");
+        apply_change(&network, area, "--add-trains 1", "");
         run_command(
             &network,
             &format!("keys issue --cluster area-{area} --train 1 --output {area}.keys"),

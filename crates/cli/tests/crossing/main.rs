@@ -1,6 +1,9 @@
 //! Network clients on running areas.
 
+mod audit;
 mod changes;
+mod console;
+mod dispatcher;
 mod failures;
 mod network;
 mod routes;

@@ -164,6 +164,12 @@ impl RunningNetwork {
         self.replicas[area as usize] = None;
     }
 
+    /// Listens on the device ports of a killed area, and accepts nothing, like an area that is cut off.
+    pub fn bind_silent_ports(&self, area: u32) -> Vec<std::net::TcpListener> {
+        let addresses = self.config.services[area as usize].addresses;
+        Vec::from_iter(addresses.map(|it| std::net::TcpListener::bind(it).unwrap()))
+    }
+
     /// Returns the path through `boundaries`.
     pub fn build_path(&self, boundaries: impl IntoIterator<Item = u32>) -> Vec<NetworkSegment> {
         let boundaries = Vec::from_iter(boundaries);

@@ -1,0 +1,252 @@
+//! Queries the logs of all areas of a network. Each area that a query cannot cover is an omission.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::sync::mpsc;
+use std::thread;
+
+use anyhow::{Result, bail, ensure};
+use serde::Serialize;
+use vumara_config::{ClusterConfig, NetworkListing};
+use vumara_execution::Implementation;
+use vumara_observer::audit::{AuditLog, Event, EventFilter, Interval, ReplaySummary};
+use vumara_observer::format_time;
+
+use super::output::{write_json, write_summary};
+use super::{check_omissions, check_train};
+use crate::observer::LogArguments;
+
+/// The events that one area's replay may be ahead of the output.
+const MAX_QUEUED_EVENT_COUNT: usize = 256;
+/// Several times an observer's delay, by which the ends of growing logs differ.
+const MAX_END_DIFFERENCE_MS: u64 = 10_000;
+
+/// One area's files. A single cluster is an area without a name.
+struct AreaLog {
+    name: Option<String>,
+    source: Result<(ClusterConfig, PathBuf)>,
+}
+
+pub struct AreaLogs {
+    areas: Vec<AreaLog>,
+    implementation: Implementation,
+}
+
+/// One area's result, and why it is incomplete.
+pub struct Coverage<'a> {
+    pub area: Option<&'a str>,
+    pub summary: Option<ReplaySummary>,
+    omissions: Vec<String>,
+    fork: Option<String>,
+}
+
+/// A value with the name of its area.
+#[derive(Serialize)]
+pub struct InArea<'a, T> {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub area: Option<&'a str>,
+    #[serde(flatten)]
+    pub value: T,
+}
+
+impl AreaLogs {
+    /// An area's log is `audit` beside its cluster file, or the directory with its name in `--log`.
+    pub fn locate(arguments: &LogArguments) -> Result<Self> {
+        let list_areas = |NetworkListing { path, areas }| {
+            Vec::from_iter(
+                areas
+                    .iter()
+                    .map(|entry: &vumara_config::AreaEntry| AreaLog {
+                        name: Some(entry.name.clone()),
+                        source: (entry.load_cluster(&path).map_err(Into::into)).map(|config| {
+                            let directory = match &arguments.log {
+                                Some(directory) => directory.join(&entry.name),
+                                None => config.path.with_file_name("audit"),
+                            };
+                            (config, directory)
+                        }),
+                    }),
+            )
+        };
+        let areas = match arguments.cluster.load_network_listing()? {
+            Some(listing) => list_areas(listing),
+            None => vec![AreaLog {
+                name: None,
+                source: Ok(arguments.resolve_log()?),
+            }],
+        };
+        Ok(Self {
+            areas,
+            implementation: arguments.implementation.clone(),
+        })
+    }
+
+    fn open_log(&self, area: &AreaLog) -> Result<AuditLog> {
+        match &area.source {
+            Ok((config, path)) => AuditLog::open(path, config, self.implementation.clone()),
+            Err(error) => bail!("{error:#}"),
+        }
+    }
+
+    fn replay_area<'a>(
+        &self,
+        area: &'a AreaLog,
+        replay: impl FnOnce(&mut AuditLog) -> Result<ReplaySummary>,
+    ) -> Coverage<'a> {
+        let mut fork = None;
+        let result = self.open_log(area).and_then(|mut log| {
+            fork.clone_from(&log.fork);
+            replay(&mut log)
+        });
+        Coverage {
+            area: area.name.as_deref(),
+            omissions: match &result {
+                Ok(summary) => summary.omissions.clone(),
+                Err(error) => vec![format!("its log is missing or unusable: {error:#}")],
+            },
+            summary: result.ok(),
+            fork,
+        }
+    }
+
+    /// Opens the log of the area that has the block `name`.
+    pub fn find_block_log(&self, name: &str) -> Result<AuditLog> {
+        let (mut errors, mut logs) = (Vec::new(), Vec::new());
+        for area in &self.areas {
+            match self.open_log(area) {
+                Ok(log) if log.find_block(name).is_some() => return Ok(log),
+                Ok(log) => logs.push(log),
+                Err(error) => {
+                    errors.push(format_omission(area.name.as_deref(), format!("{error:#}")))
+                }
+            }
+        }
+        for mut log in logs {
+            if log.load_logged_changes().is_ok() && log.find_block(name).is_some() {
+                return Ok(log);
+            }
+        }
+        ensure!(
+            errors.is_empty(),
+            "--block={name:?} is in no area whose log is readable: {}",
+            errors.join("; ")
+        );
+        bail!("--block={name:?} is not in any area's layout")
+    }
+
+    /// Verifies each area's log. An unusable one fails the command even with `allows_gaps`.
+    pub fn verify_logs(
+        &self,
+        output: &mut impl Write,
+        prints_json: bool,
+        allows_gaps: bool,
+    ) -> Result<()> {
+        let coverages = thread::scope(|scope| {
+            let threads = Vec::from_iter(self.areas.iter().map(|area| {
+                scope.spawn(move || self.replay_area(area, |log| log.verify_batches()))
+            }));
+            Vec::from_iter(threads.into_iter().map(join_replay))
+        });
+        for coverage in &coverages {
+            let (area, Some(value)) = (coverage.area, &coverage.summary) else {
+                continue;
+            };
+            if prints_json {
+                write_json(output, &InArea { area, value })?;
+            } else {
+                writeln!(output, "{}:", area.unwrap_or_default())?;
+                write_summary(output, value, self.implementation.name())?;
+            }
+        }
+        let are_usable = coverages.iter().all(|it| it.summary.is_some());
+        check_coverages(&coverages, allows_gaps && are_usable)
+    }
+
+    /// Replays all logs at once, and passes their events to `visit` in the order of their batch times.
+    pub fn merge_events(
+        &self,
+        interval: Interval,
+        filter: EventFilter,
+        mut visit: impl FnMut(Option<&str>, &Event) -> Result<()>,
+    ) -> Result<Vec<Coverage<'_>>> {
+        let heights = (interval.from_height, interval.to_height);
+        ensure!(
+            self.areas.len() == 1
+                || heights == (Interval::ALL.from_height, Interval::ALL.to_height),
+            "each area has its own heights: use --from and --to, or pass one area as --cluster"
+        );
+        let mut coverages = thread::scope(|scope| {
+            let (mut queues, mut threads) = (Vec::new(), Vec::new());
+            for area in &self.areas {
+                let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_EVENT_COUNT);
+                let replay = move |log: &mut AuditLog| {
+                    (filter.train).map_or(Ok(()), |train| check_train(log, train))?;
+                    log.export_events(interval, filter, |event| Ok(sender.send(event.clone())?))
+                };
+                threads.push(scope.spawn(move || self.replay_area(area, replay)));
+                queues.push((area.name.as_deref(), receiver.into_iter().peekable()));
+            }
+            while let Some((_, index)) = (queues.iter_mut().enumerate())
+                .filter_map(|(index, (_, events))| Some((events.peek()?.time_ms, index)))
+                .min()
+            {
+                let (area, events) = &mut queues[index];
+                visit(*area, &events.next().expect("peek() has returned it"))?;
+            }
+            anyhow::Ok(Vec::from_iter(threads.into_iter().map(join_replay)))
+        })?;
+        compare_extents(&mut coverages, interval);
+        Ok(coverages)
+    }
+}
+
+fn join_replay<T>(thread: thread::ScopedJoinHandle<'_, T>) -> T {
+    (thread.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+/// Without a start or an end, one log is complete by itself. In a network it also must reach as far as the others.
+fn compare_extents(coverages: &mut [Coverage<'_>], interval: Interval) {
+    let summaries = coverages.iter().flat_map(|it| &it.summary);
+    let end_ms = summaries.map(|it| it.last_batch.time_ms).max().unwrap_or(0);
+    let first_batches = coverages
+        .iter()
+        .flat_map(|it| &it.summary)
+        .map(|it| it.first_batch);
+    let start_ms = first_batches.map(|it| it.time_ms).min().unwrap_or(0);
+    for coverage in coverages.iter_mut().filter(|it| it.area.is_some()) {
+        let Some(summary) = &coverage.summary else {
+            continue;
+        };
+        let (first, last) = (summary.first_batch, summary.last_batch);
+        if interval.from_ms == 0 && first.height > 0 && first.time_ms > start_ms {
+            coverage.omissions.push(format!(
+                "the log of its epoch starts at {}, after another area's: pass --from",
+                format_time(first.time_ms)
+            ));
+        }
+        if interval.to_ms == u64::MAX && last.time_ms + MAX_END_DIFFERENCE_MS < end_ms {
+            coverage.omissions.push(format!(
+                "its log ends at {}, and another area's at {}: the area or its observer was down",
+                format_time(last.time_ms),
+                format_time(end_ms)
+            ));
+        }
+    }
+}
+
+fn format_omission(area: Option<&str>, omission: impl std::fmt::Display) -> String {
+    area.map_or_else(String::new, |area| format!("area {area}: ")) + &omission.to_string()
+}
+
+/// Fails unless the output that was written is a complete answer from each area's only history.
+pub fn check_coverages(coverages: &[Coverage<'_>], allows_gaps: bool) -> Result<()> {
+    let mut omissions = Vec::new();
+    for coverage in coverages {
+        if let Some(fork) = &coverage.fork {
+            bail!("{}", format_omission(coverage.area, fork));
+        }
+        omissions.extend((coverage.omissions.iter()).map(|it| format_omission(coverage.area, it)));
+    }
+    let has_any_log = coverages.iter().any(|it| it.summary.is_some());
+    check_omissions(&omissions, allows_gaps && has_any_log)
+}

@@ -1,0 +1,105 @@
+//! What an order has achieved in one area.
+
+use std::sync::Arc;
+
+use serde_json::{Value, json};
+use vumara_authority::{DispatcherId, RestrictionId, Serial, TrainDetails};
+use vumara_client::AreaStatus;
+use vumara_config::AreaEntry;
+use vumara_layout::{Layout, escape_invisible};
+use vumara_protocol::AnswerCertificate;
+
+use crate::dispatch::blocks::list_held_blocks;
+
+/// A train's state in one area, and the layout to which it refers.
+pub struct TrainLocation {
+    pub details: TrainDetails,
+    pub layout: Arc<Layout>,
+}
+
+impl TrainLocation {
+    pub fn list_block_names(&self) -> Vec<&str> {
+        let blocks = list_held_blocks(&self.layout, &self.details.record);
+        Vec::from_iter(blocks.into_iter().map(|it| self.layout.block_name(it)))
+    }
+}
+
+pub struct AreaReport<'a> {
+    /// The index in the network file.
+    pub index: usize,
+    pub entry: &'a AreaEntry,
+    pub status: AreaStatus,
+    pub has_keys: bool,
+    pub is_guest: bool,
+    pub dispatcher: Option<DispatcherId>,
+    /// The replies, as for one cluster.
+    pub text: String,
+    /// The replies, as for one cluster.
+    pub document: Value,
+    /// What follows from the replies, and who must act.
+    pub notes: Vec<String>,
+    pub error: Option<String>,
+    /// The restrictions that the order has in this area.
+    pub restrictions: Vec<(RestrictionId, Option<Serial>)>,
+    /// The identifiers of a `lift` that this area has accounted for.
+    pub found_ids: Vec<u32>,
+    pub location: Option<TrainLocation>,
+    pub certificates: Vec<AnswerCertificate>,
+}
+
+impl AreaReport<'_> {
+    pub fn fail(&mut self, status: AreaStatus, error: &anyhow::Error) {
+        (self.status, self.error) = (status, Some(format!("{error:#}")));
+    }
+
+    /// Returns the area's section. The summary covers the areas that have none.
+    pub fn format_text(&self) -> String {
+        let lines = Vec::from_iter(
+            (self.text.lines())
+                .chain(self.error.as_deref())
+                .chain(self.notes.iter().map(String::as_str)),
+        );
+        if lines.is_empty() {
+            return String::new();
+        }
+        let heading = match self.status {
+            AreaStatus::NotConcerned => "not concerned",
+            AreaStatus::Applied => "executed",
+            AreaStatus::NotAuthorized => "NOT AUTHORIZED, its own dispatchers must act",
+            AreaStatus::AwaitingConfirmation => "AWAITS A SECOND DISPATCHER",
+            AreaStatus::Refused => "REFUSED",
+            AreaStatus::NotSent => "NOT REACHED, nothing was sent",
+            AreaStatus::Unknown => "NO ANSWER, the last command may or may not take effect",
+        };
+        let role = if self.is_guest { " (guest)" } else { "" };
+        let body = (lines.iter()).map(|line| format!("  {}\n", escape_invisible(line)));
+        format!("{}{role}: {heading}\n", self.entry.name) + &String::from_iter(body)
+    }
+
+    pub fn to_json(&self) -> Value {
+        let mut document = self.document.clone();
+        document["name"] = json!(self.entry.name);
+        document["status"] = json!(match self.status {
+            AreaStatus::NotConcerned => "not_concerned",
+            AreaStatus::Applied => "applied",
+            AreaStatus::NotAuthorized => "not_authorized",
+            AreaStatus::AwaitingConfirmation => "awaiting_confirmation",
+            AreaStatus::Refused => "refused",
+            AreaStatus::NotSent => "not_sent",
+            AreaStatus::Unknown => "unknown",
+        });
+        document["role"] = json!(match (self.has_keys, self.is_guest) {
+            (false, _) => "none",
+            (true, true) => "guest",
+            (true, false) => "home",
+        });
+        document["notes"] = json!(self.notes);
+        if let Some(error) = &self.error {
+            document["error"] = json!(error);
+        }
+        if let Some(location) = &self.location {
+            document["held_block_names"] = json!(location.list_block_names());
+        }
+        document
+    }
+}

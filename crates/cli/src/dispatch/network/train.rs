@@ -1,0 +1,169 @@
+//! Stops or removes a train in one area of a network.
+
+use anyhow::{Context, Result};
+use vumara_authority::{
+    Command, CommandReply, RestrictionDetails, RestrictionId, RestrictionKind, TrainId, TrainStatus,
+};
+use vumara_client::AreaStatus;
+
+use super::area::AreaConsole;
+use super::report::TrainLocation;
+use crate::console::describe_owner;
+use crate::dispatch::action::{Action, RestrictionOptions};
+
+/// The reason of the stop that a guest imposes in place of a removal.
+const REMOVAL_REASON: &str = "Removal in a neighbouring area";
+
+impl AreaConsole<'_, '_> {
+    /// The query follows the stop, from which on the train gets no further block here.
+    pub fn stop_train(&mut self, action: &Action, train: u32) -> Result<()> {
+        self.execute_action(action)?;
+        self.update_location(TrainId(train));
+        Ok(())
+    }
+
+    /// Reads the location again after a command that has taken effect.
+    fn update_location(&mut self, train: TrainId) {
+        if self.report.status == AreaStatus::Applied
+            && let Err(error) = self.read_location(train)
+        {
+            self.report.notes.push(format!("{error:#}"));
+        }
+    }
+
+    /// Leaves the location absent if the area has no such train.
+    fn read_location(&mut self, train: TrainId) -> Result<()> {
+        self.report.location = None;
+        let mut read = || {
+            let reply = self
+                .session
+                .send_query(&Command::ShowTrainDetails { train })?;
+            self.known.update_layout(&mut self.session.console)?;
+            anyhow::Ok(reply)
+        };
+        let reply = read().with_context(|| format!("cannot read what train={} holds", train.0))?;
+        if let (CommandReply::TrainDetails(details), Some(layout)) =
+            (reply, self.known.clone_layout())
+        {
+            self.report.location = Some(TrainLocation { details, layout });
+        }
+        Ok(())
+    }
+
+    /// Executes `begin-removal`, `complete-removal` or `reinstate`, unless the area is past that step.
+    pub fn advance_removal(&mut self, action: &Action) -> Result<()> {
+        let train = match action {
+            Action::BeginRemoval(train) => train.to_id(),
+            Action::CompleteRemoval(it) | Action::Reinstate(it) => it.train.to_id(),
+            _ => unreachable!("the caller has matched the action"),
+        };
+        self.read_location(train)?;
+        let Some(TrainLocation { details, .. }) = &self.report.location else {
+            return self.execute_action(action);
+        };
+        let is_holder = !details.record.path.is_empty();
+        let is_present = is_holder || !details.awaited_blocks.is_empty();
+        let (area, index) = (&self.report.entry.name, train.0);
+        let is_addressed = action.get_serials().iter().all(|it| it.applies_to(area));
+        let steps = match (action, details.record.status) {
+            (Action::BeginRemoval(_), TrainStatus::Active) => format!("`begin-removal {index}`"),
+            (Action::CompleteRemoval(_), TrainStatus::Active) if is_holder => {
+                format!("`begin-removal {index}`, and then `complete-removal {index}`")
+            }
+            (Action::CompleteRemoval(_), TrainStatus::Removing { .. }) => {
+                format!("`complete-removal {index}`")
+            }
+            (Action::Reinstate(_), TrainStatus::Active) => return self.note_stops(train),
+            (Action::Reinstate(_), _) => format!("`reinstate {index}`"),
+            (_, TrainStatus::Active) => return Ok(()),
+            (_, status) => {
+                let state = match status {
+                    TrainStatus::Removed => "removed",
+                    _ => "being removed",
+                };
+                self.report.status = AreaStatus::Applied;
+                (self.report.notes).push(format!("Train {index} is already {state} here."));
+                return Ok(());
+            }
+        };
+        if is_addressed && !self.report.is_guest {
+            self.execute_action(action)?;
+        }
+        let is_beginning = matches!(action, Action::BeginRemoval(_));
+        if is_addressed && !self.report.is_guest {
+            match action {
+                Action::BeginRemoval(_) => self.update_location(train),
+                Action::Reinstate(_) => _ = self.note_stops(train),
+                _ => {}
+            }
+            return Ok(());
+        }
+        self.report.status = AreaStatus::NotConcerned;
+        if is_beginning && is_present {
+            self.stop_as_guest(train)?;
+        }
+        if is_holder || !is_beginning {
+            self.report.status = self.report.status.max(AreaStatus::NotAuthorized);
+            let state = match action {
+                Action::Reinstate(_) => "stays removed",
+                _ => "is NOT REMOVED, and keeps its blocks,",
+            };
+            self.report.notes.push(format!(
+                "Train {index} {state} here until two dispatchers of this area run {steps}."
+            ));
+        }
+        Ok(())
+    }
+
+    /// The second dispatcher of a removal, or a repetition, adds no further stop.
+    fn stop_as_guest(&mut self, train: TrainId) -> Result<()> {
+        let stops = self.list_stops(train)?;
+        if let Some(stop) = stops.iter().find(|it| it.reason == REMOVAL_REASON) {
+            self.report.status = AreaStatus::Applied;
+            let note = self.describe_stop(train, stop);
+            self.report.notes.push(note);
+            return Ok(());
+        }
+        let options = RestrictionOptions {
+            reason: Some(REMOVAL_REASON.into()),
+            ..RestrictionOptions::default()
+        };
+        let train = train.0;
+        self.stop_train(&Action::StopTrain { train, options }, train)
+    }
+
+    /// A reinstatement lifts no stop, so it names those that remain.
+    fn note_stops(&mut self, train: TrainId) -> Result<()> {
+        for stop in self.list_stops(train)? {
+            let note = self.describe_stop(train, &stop);
+            self.report.notes.push(note);
+        }
+        Ok(())
+    }
+
+    fn describe_stop(&self, train: TrainId, stop: &RestrictionDetails) -> String {
+        format!(
+            "Train {} is stopped here by {}. To lift: vumara dispatch lift {} --serial {}:{}",
+            train.0,
+            describe_owner(stop.summary.owner),
+            stop.summary.id.0,
+            self.report.entry.name,
+            stop.serial
+        )
+    }
+
+    fn list_stops(&mut self, train: TrainId) -> Result<Vec<RestrictionDetails>> {
+        let (mut stops, mut next) = (Vec::new(), Some(RestrictionId(0)));
+        while let Some(first_id) = next.take() {
+            let query = Command::ListRestrictionDetails { first_id };
+            if let CommandReply::RestrictionDetails { entries, next_id } =
+                self.session.send_query(&query)?
+            {
+                let kind = RestrictionKind::StopTrain { train };
+                stops.extend(entries.into_iter().filter(|it| it.summary.kind == kind));
+                next = next_id;
+            }
+        }
+        Ok(stops)
+    }
+}

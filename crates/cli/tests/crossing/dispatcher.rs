@@ -1,0 +1,91 @@
+//! `NetworkDispatcherClient` on a line of three areas.
+
+use std::time::Duration;
+
+use vumara_authority::{Command, Restriction, RestrictionId, TrainId};
+use vumara_client::AreaStatus::{self, *};
+use vumara_client::{AreaResults, NetworkDispatcherClient};
+
+use crate::network::{RunningNetwork, create_line};
+use crate::support::TIMEOUT;
+use crate::train::Train;
+
+const ID: RestrictionId = RestrictionId(1);
+
+fn create_dispatcher(network: &RunningNetwork, area: usize, index: u32) -> NetworkDispatcherClient {
+    let key_file = network.directories[area].get_dispatcher_key_file(index);
+    let keys = network.config.read_dispatcher_keys(&key_file).unwrap();
+    NetworkDispatcherClient::new(&network.config, keys)
+}
+
+fn list_statuses(results: &AreaResults) -> Vec<AreaStatus> {
+    results.values().map(|it| it.status).collect()
+}
+
+#[test]
+fn orders_about_a_train_state_whether_they_cover_it() {
+    let network = RunningNetwork::start(&create_line(&[0, 0, 1, 1, 2]), 2);
+    let [mut first, mut second] = [0, 1].map(|index| create_dispatcher(&network, 0, index));
+    let mut train = Train::register(&network, 0, 1, 0..=3, u64::MAX);
+    train.wait_for_permission_end(Some(3));
+    for (index, expected) in [(0, true), (1, false)] {
+        let stop = first.stop_train(ID, TrainId(index), TIMEOUT);
+        assert_eq!(
+            list_statuses(&stop.areas),
+            [Applied, Applied, NotAuthorized]
+        );
+        assert_eq!(stop.is_train_covered, expected);
+        train.wait_for_permission_end((index == 1).then_some(3));
+        let conflict = second.stop_train(ID, TrainId(index), TIMEOUT);
+        assert_eq!(list_statuses(&conflict.areas)[..2], [Refused; 2]);
+        assert_eq!(
+            list_statuses(&first.lift_restriction(ID, TIMEOUT)),
+            [Applied; 2]
+        );
+    }
+    let removal = first.begin_removal(ID, TrainId(0), TIMEOUT);
+    assert_eq!(
+        list_statuses(&removal.areas)[..2],
+        [AwaitingConfirmation, NotAuthorized]
+    );
+    train.wait_for_permission_end(None);
+    for dispatcher in [&mut second, &mut first] {
+        let removal = dispatcher.begin_removal(ID, TrainId(0), TIMEOUT);
+        assert_eq!(list_statuses(&removal.areas)[0], Applied);
+        assert!(!removal.is_train_covered);
+    }
+    let removal = first.begin_removal(RestrictionId(2), TrainId(1), TIMEOUT);
+    assert_eq!(list_statuses(&removal.areas)[1], NotConcerned);
+}
+
+#[test]
+fn repetition_completes_an_order_that_a_dead_area_missed() {
+    let mut network = RunningNetwork::start(&create_line(&[0, 1]), 1);
+    let mut dispatcher = create_dispatcher(&network, 0, 0);
+    let path = network.build_path(0..=2);
+    let blocks = Vec::from_iter(
+        path.iter()
+            .map(|&it| network.config.network.segment_block(it)),
+    );
+    let closure = |blocks| Restriction::Closure { blocks };
+    let results = dispatcher.restrict_blocks(RestrictionId(2), &blocks, closure, TIMEOUT);
+    assert_eq!(list_statuses(&results), [Applied, NotAuthorized]);
+
+    network.kill_area(1);
+    let stop = |blocks| Restriction::StopBlocks { blocks };
+    for expected in [Unknown, NotSent] {
+        let results = dispatcher.restrict_blocks(ID, &blocks, stop, Duration::from_secs(4));
+        assert_eq!(list_statuses(&results), [Applied, expected]);
+    }
+    network.start_area(1);
+    let results = dispatcher.restrict_blocks(ID, &blocks, stop, TIMEOUT);
+    assert_eq!(list_statuses(&results), [Applied; 2]);
+    let results = dispatcher.broadcast_command(&Command::ShowRestriction { id: ID }, TIMEOUT);
+    assert_eq!(list_statuses(&results), [Applied; 2]);
+    for expected in [Applied, NotConcerned] {
+        assert_eq!(
+            list_statuses(&dispatcher.lift_restriction(ID, TIMEOUT)),
+            [expected; 2]
+        );
+    }
+}
