@@ -28,14 +28,13 @@ use mask::{build_mask, has_bit, iter_bits};
 use planes::{Plane, Planes};
 use restrictions::Restrictions;
 use std::collections::{BTreeMap, BTreeSet};
-use std::hint::black_box;
 use std::sync::Arc;
 use tickets::Tickets;
 use vumara_authority::{
     Authority, BlockId, ChangeConflict, Command, CommandHeader, CommandReply, Configuration,
     Creation, Detection, DispatcherId, MAX_PATH_LENGTH, Outcome, Passage, Recovery, Report,
     Request, SegmentId, SensorState, Serial, Snapshot, Succession, Texts, TrainId, TrainRecord,
-    TrainReply, TrainStatus, Withholding,
+    TrainReply, TrainStatus, Withholding, prefetch_value,
 };
 use withholdings::Withholdings;
 use yields::YieldOrders;
@@ -244,15 +243,15 @@ impl Authority for BitsetAuthority {
     }
 
     fn prefetch_requests(&self, requests: &[(TrainId, Request)]) {
-        for (train, _) in requests {
-            black_box(self.trains[train.0 as usize].path.first().copied());
-        }
-        for segment in self.configuration.iter_requested_segments(requests) {
-            let block = self.configuration.layout.segment_block(segment);
-            let is_held = self.planes.get_bit(Plane::Held, block);
-            let index = block.index();
-            black_box((is_held, self.owners[index], self.clear_dates_ms[index]));
-        }
+        let trains = (requests.iter()).map(|(train, _)| &self.trains[train.0 as usize]);
+        trains.clone().for_each(prefetch_value);
+        self.configuration.prefetch_paths(requests, |block| {
+            self.planes.prefetch_block(block);
+            prefetch_value(&self.owners[block.index()]);
+            prefetch_value(&self.clear_dates_ms[block.index()]);
+            prefetch_value(&self.release_times_ms[block.index()]);
+        });
+        trains.for_each(|train| prefetch_value(&*train.path));
     }
 
     fn withdraw_proposals(&mut self, dispatcher: DispatcherId) {

@@ -2,7 +2,7 @@
 //! The sparse planes are stored separately, so that a report reads only that line.
 
 use crate::mask::{build_mask, has_bit};
-use vumara_authority::BlockId;
+use vumara_authority::{BlockId, prefetch_value};
 
 #[derive(Clone, Copy)]
 pub(crate) enum Plane {
@@ -47,6 +47,11 @@ pub(crate) fn locate_block(block: BlockId) -> (usize, usize) {
 }
 
 impl Planes {
+    #[inline]
+    pub(crate) fn prefetch_block(&self, block: BlockId) {
+        prefetch_value(&self.dense[locate_block(block).0]);
+    }
+
     pub(crate) fn new(block_count: usize) -> Self {
         let mut planes = Self::default();
         planes.resize(block_count);

@@ -29,7 +29,7 @@ mod withholdings;
 use vumara_authority::{
     Authority, ChangeConflict, Command, CommandHeader, CommandReply, Configuration, Detection,
     DispatcherId, Outcome, Recovery, Report, Request, SensorState, Snapshot, Succession, TrainId,
-    TrainReply, Withholding,
+    TrainReply, Withholding, prefetch_value,
 };
 
 use crate::state::State;
@@ -73,6 +73,17 @@ impl Authority for State {
 
     fn withdraw_proposals(&mut self, dispatcher: DispatcherId) {
         self.proposals.delete_by_dispatcher(dispatcher);
+    }
+
+    fn prefetch_requests(&self, requests: &[(TrainId, Request)]) {
+        for &(train, _) in requests {
+            prefetch_value(self.trains.get_record(train));
+            self.tickets.prefetch_ticket(train);
+        }
+        self.configuration.prefetch_paths(requests, |block| {
+            self.trains.prefetch_block(block);
+            self.sensors.prefetch_block(block);
+        });
     }
 
     fn apply_request(

@@ -3,7 +3,7 @@
 //! Reports rewrite every page within a few batches, so copy-on-write would gain nothing here.
 
 use vumara_authority::{
-    BlockId, BlockRecord, Configuration, Detection, Parameters, Report, SensorState,
+    BlockId, BlockRecord, Configuration, Detection, Parameters, Report, SensorState, prefetch_value,
 };
 
 /// The number of consecutive blocks that share a base time.
@@ -42,6 +42,10 @@ pub struct SensorStore {
 }
 
 impl SensorStore {
+    pub fn prefetch_block(&self, block: BlockId) {
+        prefetch_value(&self.codes[block.index()]);
+    }
+
     pub fn import(parameters: &Parameters, records: &[BlockRecord], time_ms: u64) -> Self {
         let base_ms = time_ms.saturating_sub(parameters.report_max_age_ms);
         let encode_record = |record: &BlockRecord| match *record {

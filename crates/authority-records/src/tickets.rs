@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use vumara_authority::{
     BlockId, CLAIM_DURATION_MS, Configuration, Layout, MAX_CLAIM_EXPIRY_COUNT, SegmentId, Snapshot,
-    TICKET_LIFETIME_MS, Ticket, TicketEntry, TrainId,
+    TICKET_LIFETIME_MS, Ticket, TicketEntry, TrainId, prefetch_value,
 };
 
 use crate::paged_vec::PagedVec;
@@ -28,6 +28,10 @@ pub struct TicketStore {
 }
 
 impl TicketStore {
+    pub fn prefetch_ticket(&self, train: TrainId) {
+        prefetch_value(&self.records[train.0 as usize]);
+    }
+
     pub fn import(configuration: &Configuration, snapshot: &Snapshot) -> Self {
         let mut store = Self {
             records: PagedVec::new(0),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use vumara_authority::{
     BlockId, Configuration, Layout, Passage, Release, RestrictionId, SegmentId, Snapshot, TrainId,
-    TrainRecord, TrainStatus, YieldOrder,
+    TrainRecord, TrainStatus, YieldOrder, prefetch_value,
 };
 
 use crate::paged_vec::PagedVec;
@@ -87,6 +87,11 @@ pub struct TrainStore {
 }
 
 impl TrainStore {
+    pub fn prefetch_block(&self, block: BlockId) {
+        prefetch_value(&self.holders[block.index()]);
+        prefetch_value(&self.release_times_ms[block.index()]);
+    }
+
     pub fn import(layout: &Arc<Layout>, snapshot: &Snapshot) -> Self {
         let mut store = Self {
             layout: Arc::clone(layout),

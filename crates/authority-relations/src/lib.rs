@@ -25,7 +25,7 @@ mod yields;
 use vumara_authority::{
     Authority, ChangeConflict, Command, CommandHeader, CommandReply, Configuration, Detection,
     DispatcherId, Outcome, Recovery, Report, Request, SensorState, Snapshot, Succession, TrainId,
-    TrainReply, Withholding,
+    TrainReply, Withholding, prefetch_value,
 };
 
 use schema::{Database, Observation};
@@ -82,6 +82,20 @@ impl Authority for Database {
 
     fn withdraw_proposals(&mut self, dispatcher: DispatcherId) {
         self.proposes.delete_where(dispatcher, |_| true);
+    }
+
+    fn prefetch_requests(&self, requests: &[(TrainId, Request)]) {
+        let trains = requests.iter().map(|&(train, _)| train);
+        for train in trains.clone() {
+            self.holds.prefetch_key(train);
+            self.tickets.prefetch_key(train);
+        }
+        self.configuration.prefetch_paths(requests, |block| {
+            self.observed.prefetch_key(block);
+            self.held_by.prefetch_key(block);
+            self.released.prefetch_key(block);
+        });
+        trains.for_each(|train| prefetch_value(self.holds.select(train)));
     }
 
     fn apply_request(

@@ -38,6 +38,13 @@ impl<K: Key, V: Clone, const KEYS_PER_PAGE: usize> UniqueRelation<K, V, KEYS_PER
         self.pages.get(page_index)?.as_ref()?[offset].as_ref()
     }
 
+    pub fn prefetch_key(&self, key: K) {
+        let (page_index, offset) = Self::locate_key(key);
+        if let Some(Some(page)) = self.pages.get(page_index) {
+            vumara_authority::prefetch_value(&page[offset]);
+        }
+    }
+
     pub fn get_mut(&mut self, key: K) -> Option<&mut V> {
         self.get(key)?;
         self.get_writable_slot(key).as_mut()
@@ -98,6 +105,10 @@ impl<K, V> Default for GroupedRelation<K, V> {
 }
 
 impl<K: Key, V: Clone + Ord> GroupedRelation<K, V> {
+    pub fn prefetch_key(&self, key: K) {
+        self.groups.prefetch_key(key);
+    }
+
     /// Returns the values with `key` in ascending order.
     pub fn select(&self, key: K) -> &[V] {
         self.groups.get(key).map_or(&[], |group| group)

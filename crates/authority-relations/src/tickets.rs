@@ -31,6 +31,10 @@ fn compute_claim_deadline(ticket: &Ticket) -> u64 {
 }
 
 impl Tickets {
+    pub fn prefetch_key(&self, train: TrainId) {
+        self.by_train.prefetch_key(train);
+    }
+
     pub fn get(&self, train: TrainId) -> Option<&Ticket> {
         self.by_train.get(train).map(|(ticket, _)| ticket.as_ref())
     }

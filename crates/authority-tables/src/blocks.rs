@@ -2,6 +2,7 @@
 
 use vumara_authority::{
     BlockId, BlockRecord, Configuration, Detection, Parameters, Release, Report, SensorState,
+    prefetch_value,
 };
 
 /// Parallel arrays, indexed by block.
@@ -19,6 +20,12 @@ pub(crate) struct BlockTable {
 }
 
 impl BlockTable {
+    pub fn prefetch_block(&self, block: BlockId) {
+        prefetch_value(&self.states[block.index()]);
+        prefetch_value(&self.dates_ms[block.index()]);
+        prefetch_value(&self.has_release[block.index()]);
+    }
+
     /// Imports the `records` of a snapshot taken at `batch_time_ms`, with no releases.
     pub fn from_records(
         parameters: &Parameters,
@@ -91,10 +98,6 @@ impl BlockTable {
     pub fn store_release(&mut self, block: BlockId, released_at_ms: u64) {
         self.has_release[block.index()] = true;
         self.release_times_ms[block.index()] = released_at_ms;
-    }
-
-    pub fn get_report(&self, block: BlockId) -> (Option<SensorState>, u64) {
-        (self.states[block.index()], self.dates_ms[block.index()])
     }
 
     pub fn get_detection(&self, block: BlockId, judged_at_ms: u64) -> Detection {

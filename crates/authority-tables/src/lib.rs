@@ -27,8 +27,6 @@ mod trains;
 mod withholdings;
 mod yield_orders;
 
-use std::hint::black_box;
-
 use vumara_authority::{
     Authority, BlockId, ChangeConflict, Command, CommandHeader, CommandReply, Configuration,
     DispatcherId, Outcome, Recovery, Removal, Report, Request, SegmentId, SensorState, Serial,
@@ -123,13 +121,14 @@ impl Authority for Tables {
     }
 
     fn prefetch_requests(&self, requests: &[(TrainId, Request)]) {
-        for (train, _) in requests {
-            black_box(self.trains.is_registered(*train));
+        for &(train, _) in requests {
+            self.trains.prefetch_train(train);
+            self.tickets.prefetch_ticket(train);
         }
-        for segment in self.configuration.iter_requested_segments(requests) {
-            let block = self.configuration.layout.segment_block(segment);
-            black_box((self.trains.get_holder(block), self.blocks.get_report(block)));
-        }
+        self.configuration.prefetch_paths(requests, |block| {
+            self.trains.prefetch_holder(block);
+            self.blocks.prefetch_block(block);
+        });
     }
 
     fn withdraw_proposals(&mut self, dispatcher: DispatcherId) {

@@ -24,6 +24,12 @@ impl<T: Clone> PagedArray<T> {
         page[index as usize % PAGE_SLOT_COUNT].as_ref()
     }
 
+    pub fn prefetch_slot(&self, index: u32) {
+        if let Some(Some(page)) = self.pages.get(index as usize / PAGE_SLOT_COUNT) {
+            vumara_authority::prefetch_value(&page[index as usize % PAGE_SLOT_COUNT]);
+        }
+    }
+
     /// Returns the slot at `index`. Its page is first allocated, or copied if it is shared.
     pub fn get_slot(&mut self, index: u32) -> &mut Option<T> {
         let page_index = index as usize / PAGE_SLOT_COUNT;

@@ -23,6 +23,10 @@ pub(crate) struct TicketTable {
 }
 
 impl TicketTable {
+    pub fn prefetch_ticket(&self, train: TrainId) {
+        self.rows.prefetch_slot(train.0);
+    }
+
     pub fn from_snapshot(layout: &Arc<Layout>, snapshot: &Snapshot) -> Self {
         let mut table = Self {
             layout: Arc::clone(layout),

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use arrayvec::ArrayVec;
 use vumara_authority::{
     BlockId, Configuration, Layout, MAX_PATH_LENGTH, SegmentId, TrainId, TrainRecord, TrainStatus,
+    prefetch_value,
 };
 
 /// One element per segment of a path, on the stack.
@@ -55,6 +56,14 @@ pub(crate) struct TrainTable {
 }
 
 impl TrainTable {
+    pub fn prefetch_train(&self, train: TrainId) {
+        prefetch_value(self.get_row(train));
+    }
+
+    pub fn prefetch_holder(&self, block: BlockId) {
+        prefetch_value(&self.holders[block.index()]);
+    }
+
     pub fn from_records(layout: &Arc<Layout>, records: &[TrainRecord]) -> Self {
         let mut table = Self {
             layout: Arc::clone(layout),

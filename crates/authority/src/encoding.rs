@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Command, CommandReply, Request, Snapshot, TrainReply};
+use crate::{Command, CommandReply, Request, SegmentId, Snapshot, TrainReply};
 
 /// Why bytes are not the encoding of a value.
 #[derive(Debug, thiserror::Error)]
@@ -63,6 +63,23 @@ fn check_length(bytes: &[u8], max_byte_count: usize) -> Result<(), DecodeError> 
 
 impl Encoding for Request {
     const MAX_BYTE_COUNT: usize = 512;
+
+    fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        check_length(bytes, Self::MAX_BYTE_COUNT)?;
+        decode_move(bytes).map_or_else(|| Ok(borsh::from_slice(bytes)?), Ok)
+    }
+}
+
+/// Decodes a valid [`Request::Move`], as most requests are. Borsh would read each segment by itself.
+fn decode_move(bytes: &[u8]) -> Option<Request> {
+    let (count, bytes) = bytes.strip_prefix(&[1])?.split_first_chunk()?;
+    let (segments, marks) = bytes.split_last_chunk()?;
+    let (segments, remainder) = segments.as_chunks();
+    let is_valid = remainder.is_empty() && segments.len() == u32::from_le_bytes(*count) as usize;
+    is_valid.then(|| Request::Move {
+        path: Vec::from_iter(segments.iter().map(|&it| SegmentId(u32::from_le_bytes(it)))),
+        marks: u64::from_le_bytes(*marks),
+    })
 }
 
 impl Encoding for Command {
@@ -95,4 +112,21 @@ impl Encoding for CommandReply {
 
 impl Encoding for Snapshot {
     const MAX_BYTE_COUNT: usize = u32::MAX as usize;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn request_decodes_as_borsh_does_at_any_length_and_with_any_wrong_byte() {
+        let path = [7, 1 << 31, 9].map(SegmentId).to_vec();
+        let encoding = Request::Move { path, marks: 5 }.encode();
+        for (length, index) in (0..40).flat_map(|length| (0..40).map(move |it| (length, it))) {
+            let mut bytes = encoding.clone();
+            bytes.resize(length, 0);
+            bytes.iter_mut().skip(index).take(1).for_each(|it| *it ^= 1);
+            assert_eq!(Request::decode(&bytes).ok(), borsh::from_slice(&bytes).ok());
+        }
+    }
 }

@@ -43,7 +43,7 @@ pub use snapshot::{
 };
 pub use texts::Texts;
 pub use validation::SnapshotError;
-pub use vumara_layout::{BlockId, Layout, SegmentId, Succession};
+pub use vumara_layout::{BlockId, Layout, SegmentId, Succession, prefetch_value};
 
 /// The most segments in a path, and the most blocks in a command that permits on-sight movement or
 /// a passage.
@@ -78,16 +78,21 @@ pub struct Configuration {
 }
 
 impl Configuration {
-    /// Iterates over the segments that `requests` name and that the layout contains.
+    /// Prefetches the layout along the paths of `requests`, and then calls `prefetch_block` with some
+    /// of their blocks. Neighbours mostly have adjacent numbers, and so share cache lines.
     #[inline]
-    pub fn iter_requested_segments(
+    pub fn prefetch_paths(
         &self,
         requests: &[(TrainId, Request)],
-    ) -> impl Iterator<Item = SegmentId> {
-        (requests.iter())
-            .flat_map(|(_, request)| request.get_path())
-            .copied()
-            .filter(|&segment| self.layout.contains_segment(segment))
+        mut prefetch_block: impl FnMut(BlockId),
+    ) {
+        let iter_segments = || {
+            let paths = requests.iter().map(|(_, request)| request.get_path());
+            paths.flat_map(|path| path.iter().step_by(4).chain(path.last()).copied())
+        };
+        iter_segments().for_each(|segment| self.layout.prefetch_segment(segment));
+        (iter_segments().filter(|&segment| self.layout.contains_segment(segment)))
+            .for_each(|segment| prefetch_block(self.layout.segment_block(segment)));
     }
 }
 

@@ -38,6 +38,7 @@ mod names;
 mod network;
 mod origin;
 mod partition;
+mod prefetch;
 mod succession;
 mod summary;
 mod text;
@@ -62,6 +63,7 @@ pub use network::{
 };
 pub use origin::{Coordinate, Origin};
 pub use partition::{AreaBlocks, Assignment, Partition};
+pub use prefetch::prefetch_value;
 pub use succession::{Succession, list_removed_blocks, list_successors};
 pub use summary::LayoutSummary;
 pub use text::{escape_invisible, is_invisible, normalize_name, sanitize_name};

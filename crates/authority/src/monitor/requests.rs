@@ -1,30 +1,23 @@
 //! Checks replies to trains.
 
-use std::hint::black_box;
-
 use super::{NO_HOLDER, SafetyMonitor, Violation};
 use crate::{
     BlockId, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, Outcome, Request, SegmentId, TrainId,
-    TrainReply, TrainStatus, Withholding,
+    TrainReply, TrainStatus, Withholding, prefetch_value,
 };
 
 /// The holder, during one request, of the train's blocks that the reply has not listed yet.
 const UNLISTED: u32 = u32::MAX - 1;
 
 impl SafetyMonitor {
-    /// Reads what checking `requests` will read, in loops whose cache misses overlap. Each train
-    /// must exist.
+    /// Prefetches what checking `requests` will read. Each train must exist.
     pub fn prefetch_requests(&self, requests: &[(TrainId, Request)]) {
-        let layout = &self.configuration.layout;
-        for (train, _) in requests {
-            black_box(self.trains[train.0 as usize].path.first().copied());
-        }
-        for segment in self.configuration.iter_requested_segments(requests) {
-            black_box((layout.segment_entry(segment), layout.segment_block(segment)));
-        }
-        for segment in self.configuration.iter_requested_segments(requests) {
-            black_box(self.blocks[self.get_block(segment).index()].holder);
-        }
+        let records = (requests.iter()).map(|(train, _)| &self.trains[train.0 as usize]);
+        records.clone().for_each(prefetch_value);
+        (self.configuration).prefetch_paths(requests, |block| {
+            prefetch_value(&self.blocks[block.index()])
+        });
+        records.for_each(|record| prefetch_value(&record.path[..]));
     }
 
     /// Checks the reply to a request of `train`, which must exist, and records its effect.
