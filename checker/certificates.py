@@ -7,7 +7,7 @@ from typing import Any
 from blake3 import blake3
 
 from .ed25519 import verify_signature
-from .model import Header
+from .model import Header, KeySet
 
 REQUIRED_SIGNER_COUNT = 3
 INPUT_KEY = b"vumara input".ljust(32, b"\0")
@@ -41,21 +41,21 @@ def verify_hex_signature(public_key: bytes, message: bytes, signature_hex: str) 
         return False
 
 
-def find_defect(header: Header, leaf: bytes, proofs: list[dict[str, Any]]) -> str | None:
-    """Returns the reason why `proofs` do not certify the answer whose hash is `leaf`, if any."""
+def find_epoch(header: Header, leaf: bytes, proofs: list[dict[str, Any]]) -> int | str:
+    """Returns the epoch in which `proofs` certify the answer with the hash `leaf`, or a defect."""
     signers = [proof["replica"] for proof in proofs]
     if len(set(signers)) != len(signers) or len(signers) < REQUIRED_SIGNER_COUNT:
         return f"signers={signers} must be at least {REQUIRED_SIGNER_COUNT} distinct replicas"
     # All signers must be of one configuration. Most share their keys, so the cache has the result.
-    for configuration in header.configurations:
-        if not (defect := find_invalid_proof(header, configuration.public_keys, leaf, proofs)):
-            break
-    return defect
+    defect: str | None = None
+    for key_set in header.key_sets:
+        if not (defect := find_invalid_proof(key_set, leaf, proofs)):
+            return key_set.epoch
+    return str(defect)
 
 
-def find_invalid_proof(
-    header: Header, public_keys: list[bytes], leaf: bytes, proofs: list[dict[str, Any]]
-) -> str | None:
+def find_invalid_proof(key_set: KeySet, leaf: bytes, proofs: list[dict[str, Any]]) -> str | None:
+    _, signing_prefix, public_keys = key_set
     for proof in proofs:
         signer = proof["replica"]
         if not 0 <= signer < len(public_keys):
@@ -63,7 +63,7 @@ def find_invalid_proof(
         node = leaf
         for sibling_hex in proof["path"]:
             node = hash_nodes(node, sibling_hex)
-        message = header.signing_prefix + node
+        message = signing_prefix + node
         if not verify_hex_signature(public_keys[signer], message, proof["signature"]):
             return f"the signature of replica={signer} is invalid"
     return None

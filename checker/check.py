@@ -7,13 +7,15 @@ from pathlib import Path
 from .changes import check_device_lifetimes
 from .commands import CommandEffects
 from .deadline import check_deadline
+from .epochs import iterate_lineages
 from .fairness import check_grant_order
 from .freshness import DetectionClaims, SensorReports, check_freshness
 from .generations import check_generations, collect_rotations
 from .holdings import Holdings
 from .model import DeviceClass, Kind, Report
 from .order import build_order
-from .reader import read_history
+from .permissions import check_permissions
+from .reader import History, read_history
 from .serials import SerialChecker
 from .steps import StepBounds
 from .trains import TrainChecker
@@ -37,19 +39,32 @@ def check_history(
     """
     report = Report()
     history = read_history(path, process_count, has_unregistered_trains, has_operators, report)
+    header = history.header
+    if header.recoveries:
+        check_permissions(history, report)
+    outages = [*header.excluded_intervals, *excluded_intervals]
+    deadline_us = deadline_us or header.deadline_us or DEFAULT_DEADLINE_US
+    for lineage in iterate_lineages(history, report):
+        check_order(lineage, deadline_us, outages, report)
+    report.add_statistics(certificate_count=len(history.decisions))
+    return report
+
+
+def check_order(
+    history: History, deadline_us: int, outages: list[tuple[int, int]], report: Report
+) -> None:
+    """Checks a history whose answers are all in one total order."""
     order = build_order(history, report)
     header = history.header
     check_device_lifetimes(order, report)
 
     operations = list(order.iterate_operations())
-    effects = CommandEffects(
-        header, [each for each in operations if each.kind == Kind.COMMAND], report
-    )
+    commands = [each for each in operations if each.kind == Kind.COMMAND]
+    effects = CommandEffects(order, commands, report)
     revocations, rotations = effects.collect_revocations(), collect_rotations(order)
     effects.check_replies(rotations)
     check_generations(order, revocations, rotations, report)
 
-    outages = [*header.excluded_intervals, *excluded_intervals]
     steps = StepBounds(order, outages)
     SerialChecker(order, steps, effects, report).check_commands()
     holdings, detections = Holdings(order, steps, effects, report), DetectionClaims()
@@ -66,24 +81,15 @@ def check_history(
     check_freshness(reports, detections, report)
     check_grant_order(holdings, reports, report)
 
-    report.statistics = {
-        "input_count": len(order.answer_row),
-        "unanswered_input_count": int((order.answer_row < 0).sum()),
-        "certificate_count": len(history.decisions),
-        "batch_count": len(order.heights) - 1,
-        "command_count": len(effects.commands),
-        "holding_count": sum(map(len, holdings.certain.values())),
-        "obstacle_claim_count": len(holdings.claims),
-        "detection_claim_count": len(detections),
-    }
+    report.add_statistics(
+        batch_count=len(order.heights) - 1,
+        command_count=len(effects.commands),
+        holding_count=sum(map(len, holdings.certain.values())),
+        obstacle_claim_count=len(holdings.claims),
+        detection_claim_count=len(detections),
+    )
     # A report for a retired block gets no acknowledgement.
     retired_sensors = {header.get_device(DeviceClass.SENSOR, it) for it in header.retired_heights}
     check_deadline(
-        order,
-        deadline_us or header.deadline_us or DEFAULT_DEADLINE_US,
-        outages,
-        revocations.keys() | retired_sensors,
-        rotations,
-        report,
+        order, deadline_us, outages, revocations.keys() | retired_sensors, rotations, report
     )
-    return report

@@ -5,9 +5,12 @@ from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
+import numpy as np
+
 from .encoding import COMMAND, COMMAND_REPLY, DecodeError, Variant, decode_message
 from .generations import Rotation
-from .model import INFINITY, RANK_BITS, DeviceClass, Header, Operation, Report
+from .model import INFINITY, RANK_BITS, DeviceClass, Kind, Operation, Recovery, Report
+from .order import Order
 
 TWO_DISPATCHER_COMMANDS = {
     "PermitOnSight", "PermitPassage", "BeginRemoval", "CompleteRemoval", "ReinstateTrain",
@@ -17,6 +20,8 @@ TWO_DISPATCHER_COMMANDS = {
 FIRST_CLUSTER_TAG = b"\x80"
 UNKNOWN_RESTRICTION = ("Refused", ("UnknownRestriction",))
 NOT_AUTHORIZED = ("Refused", ("NotAuthorized",))
+# The sender of the commands that stand for a recovery's effects.
+RECOVERY_DEVICE = -1
 
 
 class Command(NamedTuple):
@@ -83,13 +88,42 @@ def check_lowest_value(
         report.add_violation("justification", f"{operation.describe()}: {message}")
 
 
+def list_recovery_commands(
+    order: Order, recovery: Recovery, recorded: list[Command]
+) -> list[Command]:
+    """Returns the commands that would have had the effects of rule 28."""
+    position = ((recovery.last_kept_height + 1) << RANK_BITS) - 1
+    operation = Operation(
+        RECOVERY_DEVICE, 0, Kind.COMMAND, 0, 0, 0, b"", b"", position, position, 0, INFINITY, 0
+    )
+    effects: list[Variant] = [("Impose", recovery.stop_order, ("StopAll",))]
+    if recovery.may_have_lost_answers:
+        trains = {it.command[1] for it in recorded if it.command[0].startswith("Permit")}
+        effects += [("WithdrawOnSight", train) for train in sorted(trains)]
+    effects += [("Impose", it, ("StopBlocks", blocks)) for it, blocks in recovery.on_sight_stops]
+    commands = [Command(operation, each, ("Applied",)) for each in effects]
+    if recovery.unrecorded_lift_us is not None:
+        index = np.searchsorted(order.decided_by_us, recovery.unrecorded_lift_us) - 1
+        earliest = max(int(order.heights[index]) + 1 << RANK_BITS, position + 1)
+        lift = operation._replace(decision=None, earliest=earliest)
+        later = (it for it in order.history.header.recoveries if it.epoch > recovery.epoch)
+        latest = min((it.last_kept_height << RANK_BITS for it in later), default=INFINITY)
+        if earliest <= latest:
+            commands.append(
+                Command(lift._replace(latest=latest), ("Lift", recovery.stop_order), None)
+            )
+    return commands
+
+
 class CommandEffects:
     """The effects of all commands, by the block, train or identifier that they concern."""
 
-    def __init__(self, header: Header, operations: list[Operation], report: Report) -> None:
-        self.header = header
+    def __init__(self, order: Order, operations: list[Operation], report: Report) -> None:
+        self.header = order.history.header
         self.report = report
         self.commands = list(self.decode_commands(operations))
+        for recovery in self.header.recoveries:
+            self.commands += list_recovery_commands(order, recovery, self.commands)
         self.refused_devices = {
             each.operation.device for each in self.commands if each.reply == NOT_AUTHORIZED
         }
@@ -205,7 +239,7 @@ class CommandEffects:
 
     def check_replies(self, rotations: dict[int, list[Rotation]]) -> None:
         for command in self.commands:
-            if command.reply is not None:
+            if command.reply is not None and command.operation.device != RECOVERY_DEVICE:
                 self.check_authorization(command)
                 self.check_confirmation(command, rotations)
                 self.check_existence(command, command.reply)
@@ -273,7 +307,9 @@ class CommandEffects:
             return
 
         def is_withdrawn(proposal: Operation) -> bool:
-            return any(
+            return self.header.get_serial_epoch(
+                proposal.latest >> RANK_BITS
+            ) < self.header.get_serial_epoch(operation.earliest >> RANK_BITS) or any(
                 each.is_certain
                 and each.generation > proposal.generation
                 and each.earliest_height <= operation.earliest >> RANK_BITS

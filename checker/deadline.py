@@ -28,7 +28,10 @@ def check_deadline(
     for device, own_rotations in rotations.items():
         rows = slice(*np.searchsorted(inputs.device, [device, device + 1]))
         may_be_revoked[rows] |= inputs.generation[rows] < max(own_rotations).generation
-    is_counted = ~(is_unanswered & may_be_revoked)
+    # The order of an earlier epoch has the waits of its inputs.
+    epochs = order.history.stream_epochs[inputs.stream]
+    is_own = epochs == epochs.max()
+    is_counted = is_own & ~(is_unanswered & may_be_revoked)
     end_us = np.where(end_us == INFINITY, order.history.end_us[inputs.stream], end_us)
     for start_us, stop_us in excluded_intervals:
         is_counted &= (end_us <= start_us) | (inputs.scheduled_us >= stop_us)
@@ -38,5 +41,10 @@ def check_deadline(
         np.flatnonzero(wait_us > deadline_us),
         lambda row: f"{order.describe_input(row)}: wait_us={wait_us[row]} exceeds {deadline_us}",
     )
-    report.statistics["excluded_wait_count"] = int((~is_counted).sum())
-    report.statistics["longest_wait_us"] = int(wait_us.max())
+    report.add_statistics(
+        input_count=int(is_own.sum()),
+        unanswered_input_count=int((is_own & (order.answer_row < 0)).sum()),
+        excluded_wait_count=int((is_own & ~is_counted).sum()),
+    )
+    earlier_us = report.statistics.get("longest_wait_us", 0)
+    report.statistics["longest_wait_us"] = int(wait_us.max(initial=earlier_us))

@@ -15,6 +15,7 @@ from .model import (
     Kind,
     Mask,
     Operation,
+    Recovery,
     Report,
 )
 from .order import Order
@@ -81,6 +82,20 @@ class SensorReports:
         self.acknowledged_keys = keys[self.acknowledged_rows]
         blocks = np.arange(self.header.final_counts[DeviceClass.SENSOR])
         self.first_rows = np.searchsorted(self.block[:-1], blocks)
+        self.fence_ends = [
+            (each.last_kept_height, self.find_fence_ends(each)) for each in self.header.recoveries
+        ]
+
+    def find_fence_ends(self, recovery: Recovery) -> Integers:
+        """Returns, by block, a reference height from which a report ends the fence of rule 28."""
+        first_heights = np.full(self.header.final_counts[DeviceClass.SENSOR], INFINITY)
+        is_later = self.is_acknowledged & (self.height > recovery.last_kept_height)
+        np.minimum.at(first_heights, self.block[is_later], self.height[is_later])
+        duration_ms = MAX_LOGICAL_LEAD_MS + max(
+            each.parameters.report_max_age_ms + each.parameters.removal_wait_ms
+            for each in self.header.configurations
+        )
+        return self.steps.find_heights_after(first_heights, -(-duration_ms // STEP_MS) + 2)
 
     def get_age_limits(
         self, date_heights: Integers, heights: Integers
@@ -128,6 +143,8 @@ class SensorReports:
         # A request whose height shares its logical time is judged from the next step on.
         distinct_height = self.steps.find_last_simultaneous_heights(fresh_height)
         is_unproven = (reference_height < distinct_height) | (reference_height >= self.height[rows])
+        for kept_height, end_heights in self.fence_ends:
+            is_unproven |= (phase > 2 * kept_height) & (reference_height < end_heights[block])
         may_be_unknown = (
             ~exists | (state == UNKNOWN) | (says_clear & (is_unproven | may_have_expired))
         )

@@ -77,9 +77,9 @@ class Configuration(NamedTuple):
 
     # It holds from the next height on.
     applied_height: int
+    epoch: int
     # By device class.
     device_counts: list[int]
-    public_keys: list[bytes]
     parameters: Parameters
     # Retired blocks, and the added blocks that take over their restrictions.
     replacements: list[tuple[list[int], list[int]]]
@@ -87,12 +87,34 @@ class Configuration(NamedTuple):
     entering_segments: frozenset[int]
 
 
+class KeySet(NamedTuple):
+    """The replicas' keys in a part of an epoch."""
+
+    epoch: int
+    signing_prefix: bytes
+    public_keys: list[bytes]
+
+
+class Recovery(NamedTuple):
+    """What `vumara recover` stated about the epoch that it began."""
+
+    epoch: int
+    last_kept_height: int
+    may_have_lost_answers: bool
+    stop_order: int
+    # Identifiers and blocks.
+    on_sight_stops: list[tuple[int, list[int]]]
+    # A time before unrecorded dispatchers lifted `stop_order`.
+    unrecorded_lift_us: int | None
+
+
 @dataclass
 class Header:
     """The `header` and `block` lines."""
 
-    signing_prefix: bytes
+    key_sets: list[KeySet]
     configurations: list[Configuration]
+    recoveries: list[Recovery]
     # Whether unrecorded dispatchers may have imposed closures.
     has_operators: bool
     deadline_us: int | None
@@ -114,6 +136,10 @@ class Header:
     def get_configuration(self, height: int) -> Configuration:
         """Returns the one under which the batch at `height` executes."""
         return self.configurations[bisect_left(self.change_heights, height)]
+
+    def get_serial_epoch(self, height: int) -> int:
+        """Returns the epoch in the serials of objects that the batch at `height` creates."""
+        return max((it.epoch for it in self.recoveries if it.last_kept_height < height), default=0)
 
     def get_longest_lifetime_ms(self, height: int) -> int:
         """Returns the longest up to `height`, because a train may have missed a change."""
@@ -229,6 +255,10 @@ class Report:
     violation_counts: dict[str, int] = field(default_factory=dict)
     violations: list[str] = field(default_factory=list)
     statistics: dict[str, Any] = field(default_factory=dict)
+
+    def add_statistics(self, **counts: int) -> None:
+        for name, count in counts.items():
+            self.statistics[name] = self.statistics.get(name, 0) + count
 
     def add_violation(self, promise: Promise, message: str) -> None:
         self.add_violations(promise, np.zeros(1, np.int64), lambda _: message)

@@ -12,7 +12,7 @@ from typing import Any, BinaryIO, NamedTuple
 import numpy as np
 import orjson
 
-from .certificates import find_defect, hash_answer, hash_input
+from .certificates import find_epoch, hash_answer, hash_input
 from .model import (
     INFINITY,
     MAX_HEIGHT,
@@ -21,9 +21,11 @@ from .model import (
     Header,
     HistoryError,
     Integers,
+    KeySet,
     Kind,
     Outcome,
     Parameters,
+    Recovery,
     Report,
 )
 
@@ -79,6 +81,7 @@ class History:
     # By stream.
     clock_uncertainty_us: Integers
     end_us: Integers
+    stream_epochs: Integers
 
 
 @dataclass
@@ -91,7 +94,8 @@ class Chunk:
     payload_digests: list[bytes] = field(default_factory=list)
     decisions: list[bytes] = field(default_factory=list)
     decision_digests: list[bytes] = field(default_factory=list)
-    streams: list[tuple[int, int]] = field(default_factory=list)
+    decision_epochs: list[int] = field(default_factory=list)
+    streams: list[tuple[int, int, int]] = field(default_factory=list)
     defects: list[str] = field(default_factory=list)
     has_end: bool = False
 
@@ -129,9 +133,11 @@ class Chunk:
         outcome, session, height = OUTCOMES[answer["outcome"]], answer["session"], answer["height"]
         time_ms, decision = answer["batch_time_ms"], bytes.fromhex(answer["decision"])
         leaf = hash_answer((device, digest, outcome, session, height, time_ms), decision)
-        if defect := find_defect(header, leaf, line["proofs"]):
-            self.defects.append(f"device={device} height={height}: {defect}")
+        result = find_epoch(header, leaf, line["proofs"])
+        if isinstance(result, str):
+            self.defects.append(f"device={device} height={height}: {result}")
             return
+        self.decision_epochs.append(result)
         self.decisions.append(decision)
         self.decision_digests.append(digest)
         # `name_certified_inputs` replaces the zeros.
@@ -153,20 +159,30 @@ def read_configurations(line: dict[str, Any]) -> list[Configuration]:
     changes = line.get("changes", [])
     roster = line["initial_roster" if changes else "roster"]
     counts = [roster[f"{each.name.lower()}_count"] for each in DeviceClass]
-    keys = [bytes.fromhex(key) for key in line["public_keys"]]
     parameters, entering = read_parameters(line["parameters"]), read_entering_segments(line)
-    configurations = [Configuration(0, counts, keys, parameters, [], entering)]
+    configurations = [Configuration(0, line["epoch"], counts, parameters, [], entering)]
     for change in changes:
-        amendment, keys = change["amendment"], keys.copy()
+        amendment, epoch = change["amendment"], max(change["epoch"], line["epoch"])
         parameters = read_parameters(amendment["parameters"])
-        if (replica := amendment["replica"]) and replica["public_key"]:
-            keys[replica["index"]] = bytes.fromhex(replica["public_key"])
         pairs = [(each["retired_blocks"], each["added_blocks"]) for each in change["replacements"]]
         counts, entering = amendment["device_counts"], read_entering_segments(change)
         configurations.append(
-            Configuration(change["height"], counts, keys, parameters, pairs, entering)
+            Configuration(change["height"], epoch, counts, parameters, pairs, entering)
         )
     return configurations
+
+
+def read_key_sets(line: dict[str, Any]) -> Iterator[KeySet]:
+    for start in [line, *line["recoveries"]]:
+        epoch, keys = start["epoch"], [bytes.fromhex(key) for key in start["public_keys"]]
+        prefix = b"\x09vumara-v1\x01" + bytes.fromhex(line["cluster_id"]) + struct.pack("<I", epoch)
+        yield KeySet(epoch, prefix, keys)
+        for change in line.get("changes", []):
+            replica = change["amendment"]["replica"]
+            if replica and replica["public_key"] and max(change["epoch"], line["epoch"]) == epoch:
+                keys = keys.copy()
+                keys[replica["index"]] = bytes.fromhex(replica["public_key"])
+                yield KeySet(epoch, prefix, keys)
 
 
 def read_header(file: BinaryIO, has_unregistered_trains: bool, has_operators: bool) -> Header:
@@ -186,18 +202,19 @@ def read_header(file: BinaryIO, has_unregistered_trains: bool, has_operators: bo
         ]
     for name, supported_value in [
         ("type", "header"),
-        ("version", 2),
+        ("version", 3),
         ("starts_at_genesis", True),
         ("unrecorded_devices", []),
-        ("recovery_count", 0),
     ]:
         if line[name] != supported_value:
             raise HistoryError(
                 f"{name}={line[name]!r} is unsupported: expected {supported_value!r}"
             )
-    cluster = bytes.fromhex(line["cluster_id"]) + struct.pack("<I", line["epoch"])
     header = Header(
-        signing_prefix=b"\x09vumara-v1\x01" + cluster,
+        key_sets=list(read_key_sets(line)),
+        recoveries=[
+            Recovery(*map(each.__getitem__, Recovery._fields)) for each in line["recoveries"]
+        ],
         configurations=configurations,
         has_operators=has_operators,
         deadline_us=line["deadline_us"],
@@ -243,7 +260,9 @@ def parse_chunk(path: Path, header: Header, byte_range: tuple[int, int]) -> Chun
                 case "certificate":
                     chunk.add_certificate(header, line)
                 case "stream":
-                    chunk.streams.append((line["clock_uncertainty_us"], line["end_us"]))
+                    chunk.streams.append(
+                        (line["clock_uncertainty_us"], line["end_us"], line["epoch"])
+                    )
                 case "end":
                     chunk.has_end = True
                 case unknown:
@@ -298,6 +317,7 @@ def read_history(
             whole.payload_digests += chunk.payload_digests
             whole.decisions += chunk.decisions
             whole.decision_digests += chunk.decision_digests
+            whole.decision_epochs += chunk.decision_epochs
             whole.streams += chunk.streams
             whole.has_end = chunk.has_end
             for defect in chunk.defects:
@@ -327,5 +347,18 @@ def read_history(
         if index >= header.final_counts[device_class]:
             raise HistoryError(f"no change adds device={device}")
     name_certified_inputs(whole, inputs, answers)
-    uncertainty_us, end_us = np.array(whole.streams, np.int64).T
-    return History(header, inputs, answers, whole.payloads, whole.decisions, uncertainty_us, end_us)
+    uncertainty_us, end_us, epochs = np.array(whole.streams, np.int64).T
+    if unknown_epochs := set(epochs.tolist()) - {each.epoch for each in header.key_sets}:
+        raise HistoryError(f"no recovery begins epoch={min(unknown_epochs)} of a stream")
+    rows = np.flatnonzero(answers.decision_index >= 0)
+    report.add_violations(
+        "certificate",
+        rows[epochs[answers.stream[rows]] != whole.decision_epochs],
+        lambda row: (
+            f"device={answers.device[row]} height={answers.height[row]}: "
+            "it is signed for another epoch than that of its stream"
+        ),
+    )
+    return History(
+        header, inputs, answers, whole.payloads, whole.decisions, uncertainty_us, end_us, epochs
+    )

@@ -5,7 +5,13 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from .commands import UNKNOWN_RESTRICTION, Command, CommandEffects, check_lowest_value
+from .commands import (
+    RECOVERY_DEVICE,
+    UNKNOWN_RESTRICTION,
+    Command,
+    CommandEffects,
+    check_lowest_value,
+)
 from .model import INFINITY, RANK_BITS, Operation, Promise, Report
 from .order import Order
 from .steps import StepBounds
@@ -20,6 +26,7 @@ ObjectKey = tuple[bool, int]
 @dataclass
 class Creation:
     operation: Operation
+    epoch: int
     # The numbers that its serial may have.
     numbers: range
     is_certainly_reused: bool
@@ -69,7 +76,13 @@ class SerialChecker:
 
     def add_creation(self, command: Command, key: ObjectKey) -> None:
         operation, numbers, bucket = command.operation, self.next_numbers, get_bucket(key)
-        creation = Creation(operation, range(INFINITY), self.used_buckets.get(bucket, False), True)
+        # A recovery follows its last kept batch, and reuses no identifier.
+        is_recovery = operation.device == RECOVERY_DEVICE
+        epoch = self.effects.header.get_serial_epoch(
+            (operation.earliest >> RANK_BITS) + is_recovery
+        )
+        is_reused = self.used_buckets.get(bucket, False) and not is_recovery
+        creation = Creation(operation, epoch, range(INFINITY), is_reused, True)
         if command.reply:
             creation.numbers = numbers
             creation.may_be_reused = (
@@ -83,7 +96,7 @@ class SerialChecker:
 
     def check_shown_serial(self, command: Command, key: ObjectKey, serial: tuple[int, int]) -> None:
         creations, (epoch, number) = self.creations[key], serial
-        if creations and (epoch or all(number not in each.numbers for each in creations)):
+        if creations and all(epoch != it.epoch or number not in it.numbers for it in creations):
             self.add_violation("durability", command, f"no creation has serial={epoch}.{number}")
         elif len(creations) == 1:
             creations[0].numbers = range(number, number + 1)
@@ -91,7 +104,7 @@ class SerialChecker:
     def is_mismatch(self, command: Command, creation: Creation) -> bool | None:
         """Returns whether `command` must not apply to `creation`, or None if that is uncertain."""
         if command.serial:
-            if command.serial[0] or command.serial[1] not in creation.numbers:
+            if command.serial[0] != creation.epoch or command.serial[1] not in creation.numbers:
                 return True
             return False if len(creation.numbers) == 1 else None
         operation, origin = command.operation, creation.operation

@@ -85,7 +85,9 @@ class Tickets:
         lifetime_us = 1000 * (TICKET_LIFETIME_MS - MAX_LOGICAL_LEAD_MS)
         end_us = order.get_earliest_decision(np.array(position >> RANK_BITS)) + lifetime_us
         heights = [int(order.heights[np.searchsorted(order.decided_by_us, end_us) - 1])]
-        heights += (it for it in self.effects.header.change_heights if it >= position >> RANK_BITS)
+        header = self.effects.header
+        deletion_heights = header.change_heights + [it.last_kept_height for it in header.recoveries]
+        heights += (it for it in deletion_heights if it >= position >> RANK_BITS)
         removals = self.effects.find_effective_commands("BeginRemoval", ticket.train)
         ends = [each.operation.earliest for each in removals if each.operation.latest > position]
         ticket.certain_until = min([(min(heights) + 1) << RANK_BITS, *ends])

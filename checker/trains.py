@@ -300,8 +300,11 @@ class TrainChecker:
         )
         if may_be_obstruction and end[1] in blocks[length:free_count]:
             free_count = blocks.index(end[1])
+            # The train's own stop takes precedence, even over a lower stop of the block.
+            own_stops = self.effects.list_stops(self.train, blocks[: min(retained_counts)])
+            has_own_stop = any(operation.earliest in each.certain for each in own_stops)
             may_be_stop = obstacle[0] == "Closed" and (
-                self.may_have_stop(operation, [end[1]], obstacle[1])
+                (self.may_have_stop(operation, [end[1]], obstacle[1]) and not has_own_stop)
                 or (
                     free_count == retained_count
                     and self.may_have_stop(operation, blocks[:length], obstacle[1])

@@ -3,6 +3,7 @@
 import json
 import struct
 from collections.abc import Iterable, Sequence
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -76,6 +77,10 @@ class HistoryBuilder:
 
     def __init__(self) -> None:
         self.lines: list[Line] = []
+        self.epoch = 0
+        self.recoveries: list[Line] = []
+        # The lines of the finished streams, each after its `stream` line.
+        self.other_streams: list[list[Line]] = []
         self.height = 0
         self.now_us = 1_000_000_000
         self.generations: dict[int, int] = {}
@@ -140,7 +145,7 @@ class HistoryBuilder:
         for replica in (0, 3, 6):
             sibling = bytes([replica * 40] * 32)
             root = hash_labeled("vumara merkle node", b"".join(sorted([leaf, sibling])))
-            message = b"\x09vumara-v1\x01" + CLUSTER_ID + encode_u32(0) + root
+            message = b"\x09vumara-v1\x01" + CLUSTER_ID + encode_u32(self.epoch) + root
             signature = self.signing_keys[replica].sign(message).signature.hex()
             proofs.append({"replica": replica, "signature": signature, "path": [sibling.hex()]})
         answer |= {"input_digest": digest.hex(), "decision": decision.hex()}
@@ -189,9 +194,16 @@ class HistoryBuilder:
         reply = b"\x03" + encode_u32(identifier) + bytes(8)
         self.send_command(b"\x00" + encode_u32(identifier) + restriction, reply)
 
+    def list_stream_lines(self) -> list[Line]:
+        stream = {
+            "type": "stream", "index": len(self.other_streams), "epoch": self.epoch,
+            "clock_uncertainty_us": self.clock_uncertainty_us, "end_us": self.now_us,
+        }  # fmt: skip
+        return [stream, *self.lines]
+
     def write_history(self, path: Path) -> Path:
         header = {
-            "type": "header", "version": 2, "cluster_id": CLUSTER_ID.hex(), "epoch": 0,
+            "type": "header", "version": 3, "cluster_id": CLUSTER_ID.hex(), "epoch": 0,
             "public_keys": [bytes(key.verify_key).hex() for key in SIGNING_KEYS],
             "roster": {
                 "sensor_count": BLOCK_COUNT, "train_count": TRAIN_COUNT,
@@ -199,14 +211,12 @@ class HistoryBuilder:
             },
             "parameters": PARAMETERS,
             "starts_at_genesis": True, "unrecorded_devices": [], "deadline_us": None,
-            "excluded_intervals": [], "recovery_count": 0, "stream_count": 1,
+            "excluded_intervals": [], "recoveries": self.recoveries,
+            "stream_count": len(self.other_streams) + 1,
             **self.header_overrides,
         }  # fmt: skip
-        stream = {
-            "type": "stream", "index": 0, "clock_uncertainty_us": self.clock_uncertainty_us,
-            "end_us": self.now_us,
-        }  # fmt: skip
-        lines = [header, *self.blocks, stream, *self.lines, {"type": "end"}]
+        streams = chain(*self.other_streams, self.list_stream_lines())
+        lines = [header, *self.blocks, *streams, {"type": "end"}]
         path.write_text("".join(json.dumps(line) + "\n" for line in lines))
         return path
 

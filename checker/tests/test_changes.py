@@ -53,7 +53,12 @@ def apply_change(
     """Applies the history's only change at the end of the last batch."""
     counts = [len(history.blocks), TRAIN_COUNT + added_train_count, DISPATCHER_COUNT]
     amendment = {"device_counts": counts, "parameters": PARAMETERS, "replica": None, **overrides}
-    change = {"amendment": amendment, "height": history.height, "replacements": replacements}
+    change = {
+        "amendment": amendment,
+        "epoch": 0,
+        "height": history.height,
+        "replacements": replacements,
+    }
     names = ("sensor_count", "train_count", "dispatcher_count")
     initial_counts = (BLOCK_COUNT, TRAIN_COUNT, DISPATCHER_COUNT)
     history.header_overrides |= {

@@ -59,7 +59,7 @@ def test_options_set_the_deadline_and_the_outages(tmp_path: Path) -> None:
     [
         ('{"type": "end"}\n', "", "truncated"),
         ('"stream_count": 1', '"stream_count": 2', "stream_count=2"),
-        ('"version": 2', '"version": 3', "version=3"),
+        ('"version": 3', '"version": 4', "version=4"),
         ('"starts_at_genesis": true', '"starts_at_genesis": false', "starts_at_genesis=False"),
         ('"kind": "report"', '"kind": "rumor"', "rumor"),
         ('"height": 2,', f'"height": {2**64 - 1},', f"height={2**64 - 1}"),

@@ -39,6 +39,7 @@ STANDING = encode_reply(PATH_END, REAR)
 EXTENDED = encode_reply(PATH_END, REAR, encode_held_block(1, CLEAR))
 CLOSURE = b"\x00" + encode_list([1])
 LIFT = b"\x01" + encode_u32(7)
+STOP_BLOCKS, STOP_ALL = b"\x01", b"\x03"
 UNKNOWN_RESTRICTION = b"\x00\x09"
 BEGIN_REMOVAL = b"\x04" + encode_u32(0)
 
@@ -469,6 +470,14 @@ def answer_newer_input_late(history: HistoryBuilder, is_faulty: bool) -> None:
     history.now_us += 995_000 if is_faulty else 900_000
     history.request_move(0, [0], STANDING)
     history.now_us += 2_000_000
+
+
+@expect_violation("justification")
+def name_block_stop_instead_of_own_stop(history: HistoryBuilder, is_faulty: bool) -> None:
+    history.impose_restriction(3, STOP_BLOCKS + encode_list([1]))
+    history.impose_restriction(9, STOP_ALL)
+    closed = encode_obstruction(1, b"\x01" + encode_u32(3 if is_faulty else 9))
+    history.request_move(0, [0, 1], encode_reply(closed, REAR, stop_order=9))
 
 
 @expect_violation("deadline")

@@ -401,6 +401,7 @@ fn the_history_of_a_railway_keeps_every_promise_across_a_recovery_under_load() {
         progress.is_ready && progress.request_count > 24
     });
     assert_eq!(generator.get_progress().unwrap().blocks_entered, 0);
+    let lift_us = vumara_client::read_monotonic_us();
     lift_recovery_stop(&cluster);
     wait_for_progress(&mut generator, |progress| progress.blocks_entered > 12);
     let result = generator.finish(TIMEOUT).unwrap();
@@ -411,18 +412,30 @@ fn the_history_of_a_railway_keeps_every_promise_across_a_recovery_under_load() {
 
     header.save(&history_directory).unwrap();
     let history = History::load(&history_directory).unwrap();
-    let list_violations = |recovered_keys| {
+    let list_violations = |recoveries| {
         let options = CheckOptions {
             deadline_us: None,
-            recovered_keys,
+            recoveries,
             ..CheckOptions::default()
         };
         check_history(&history, &options).unwrap().violations
     };
-    let violations = list_violations(vec![cluster.config.get_public_keys()]);
+    let recovery = vumara_history::Recovery {
+        epoch: cluster.config.epoch,
+        public_keys: cluster.config.get_public_keys(),
+        last_kept_height: cluster.config.genesis.batch.height,
+        may_have_lost_answers: true,
+        stop_order: vumara_authority::RestrictionId(u32::MAX),
+        on_sight_stops: Vec::new(),
+        unrecorded_lift_us: Some(lift_us),
+    };
+    let violations = list_violations(vec![recovery.clone()]);
     assert!(violations.is_empty(), "violations={violations:?}");
-    assert!(!list_violations(Vec::new()).is_empty());
-    assert!(!list_violations(vec![header.public_keys]).is_empty());
+    let (mut with_old_keys, mut without_lift) = (recovery.clone(), recovery);
+    with_old_keys.public_keys = header.public_keys;
+    without_lift.unrecorded_lift_us = None;
+    assert!(!list_violations(vec![with_old_keys]).is_empty());
+    assert!(!list_violations(vec![without_lift]).is_empty());
 }
 
 #[test]

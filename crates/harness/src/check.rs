@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use vumara_history::{CheckOptions, CheckReport, History, check_history, export_history};
+use vumara_history::{CheckOptions, CheckReport, History, Recovery, check_history, export_history};
 use vumara_launcher::Interrupt;
 
 use crate::load::merge_shares;
@@ -107,6 +107,7 @@ fn check_directory(
         deadline_us: None,
         excluded_intervals: report.excluded_us.clone(),
         restart_intervals: report.restarts_us.clone(),
+        recoveries: Recovery::load_all(directory)?,
         ..CheckOptions::default()
     };
     let directory = directory.to_owned();

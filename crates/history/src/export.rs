@@ -9,7 +9,7 @@ use std::io::Write;
 use vumara_layout::BoundaryId;
 use vumara_protocol::{Answer, AnswerProof, InputKind, Outcome};
 
-const EXPORT_VERSION: u32 = 2;
+const EXPORT_VERSION: u32 = 3;
 /// The number of chunks whose text is in memory at once.
 const PARALLEL_CHUNK_COUNT: usize = 32;
 
@@ -134,7 +134,7 @@ fn encode_header(history: &History, options: &CheckOptions) -> Vec<u8> {
         "parameters": header.parameters,
         "starts_at_genesis": header.starts_at_genesis,
         "unrecorded_devices": header.unrecorded_devices,
-        "recovery_count": options.recovered_keys.len(),
+        "recoveries": options.recoveries,
         "deadline_us": options.deadline_us,
         "excluded_intervals": options.excluded_intervals,
         "stream_count": history.streams.len(),
@@ -217,6 +217,7 @@ pub fn export_history(
         let line = json!({
             "type": "stream",
             "index": index,
+            "epoch": stream.epoch,
             "clock_uncertainty_us": stream.clock_uncertainty_us,
             "end_us": stream.end_us,
         });

@@ -9,6 +9,7 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 use vumara_config::{ClusterDirectory, read_published_changes};
 
 const TASK_COUNT: usize = 128;
@@ -40,17 +41,29 @@ impl Contents for StreamContents {
     }
 }
 
+/// The last batch of a stream's epoch that a later epoch has kept.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Cutoff {
+    pub height: u64,
+    /// A time by which it had been decided.
+    pub decided_us: Micros,
+}
+
 /// An open stream, whose chunks are read on demand.
+#[derive(Clone)]
 pub(crate) struct LoadedStream {
     pub name: String,
     pub clock_uncertainty_us: Micros,
     pub end_us: Micros,
+    pub epoch: u32,
+    /// Hides the later answers, and the inputs that were sent later.
+    pub cutoff: Option<Cutoff>,
     pub chunks: Vec<Range<usize>>,
-    contents: StreamContents,
+    contents: Arc<StreamContents>,
 }
 
 impl LoadedStream {
-    fn load(index: usize, stream: Stream) -> Result<Self, HistoryError> {
+    fn load(index: usize, stream: Stream, default_epoch: u32) -> Result<Self, HistoryError> {
         let (name, contents) = match stream.0 {
             StreamLocation::Memory(bytes) => {
                 (format!("stream {index}"), StreamContents::Memory(bytes))
@@ -62,26 +75,41 @@ impl LoadedStream {
                 (path.display().to_string(), contents)
             }
         };
-        Self::parse(name.clone(), contents)
+        Self::parse(name.clone(), contents, default_epoch)
             .map_err(|reason| HistoryError::from_reason(name, reason))
     }
 
-    fn parse(name: String, contents: StreamContents) -> Result<Self, String> {
+    fn parse(name: String, contents: StreamContents, default_epoch: u32) -> Result<Self, String> {
         let mut chunks = format::split_chunks(&contents, STREAM_MAGIC)?;
         let read_body =
             |range| format::verify_chunk(&contents.read_range(range)?).map(<[u8]>::to_vec);
         let mut pop_body = || chunks.pop().map(read_body).transpose();
         let (trailer, separator) = (pop_body()?, pop_body()?);
-        let (clock_uncertainty_us, end_us) = trailer
+        let (clock_uncertainty_us, end_us, epoch) = trailer
             .filter(|_| separator.is_some_and(|it| it.is_empty()))
-            .and_then(|trailer| borsh::from_slice(&trailer).ok())
+            .and_then(|trailer| match borsh::from_slice(&trailer) {
+                Ok((uncertainty_us, end_us)) => Some((uncertainty_us, end_us, default_epoch)),
+                Err(_) => borsh::from_slice(&trailer).ok(),
+            })
             .ok_or("the stream has no trailer: its recorder did not finish")?;
         Ok(Self {
             name,
             clock_uncertainty_us,
             end_us,
+            epoch,
+            cutoff: None,
             chunks,
-            contents,
+            contents: Arc::new(contents),
+        })
+    }
+
+    fn is_kept(&self, event: &Event<'_>) -> bool {
+        self.cutoff.is_none_or(|cutoff| match event {
+            Event::Input { sent_us, .. } => {
+                sent_us.saturating_sub(self.clock_uncertainty_us) < cutoff.decided_us
+            }
+            Event::Acknowledgement(event) => event.height <= cutoff.height,
+            Event::Certificate { certificate, .. } => certificate.answer.height <= cutoff.height,
         })
     }
 
@@ -89,8 +117,13 @@ impl LoadedStream {
     pub fn visit_chunk(
         &self,
         chunk: &Range<usize>,
-        visit: impl FnMut(Event<'_>),
+        mut visit: impl FnMut(Event<'_>),
     ) -> Result<(), HistoryError> {
+        let visit = |event: Event<'_>| {
+            if self.is_kept(&event) {
+                visit(event);
+            }
+        };
         (self.contents.read_range(chunk.clone()))
             .and_then(|bytes| Decoder::visit_events(format::verify_chunk(&bytes)?, visit))
             .map_err(|reason| HistoryError::from_reason(&self.name, reason))
@@ -108,7 +141,7 @@ impl History {
     /// Combines `header` with the results of [`crate::Recorder::finish`].
     pub fn new(header: Header, streams: Vec<Stream>) -> Result<Self, HistoryError> {
         let streams = (streams.into_par_iter().enumerate())
-            .map(|(index, stream)| LoadedStream::load(index, stream))
+            .map(|(index, stream)| LoadedStream::load(index, stream, header.epoch))
             .collect::<Result<_, _>>()?;
         Ok(Self { header, streams })
     }

@@ -19,6 +19,7 @@ mod header;
 #[cfg(feature = "check")]
 mod history;
 mod recorder;
+mod recovery;
 
 #[cfg(feature = "check")]
 pub use check::{CheckOptions, CheckReport, Promise, Statistics, Violation, check_history};
@@ -30,6 +31,7 @@ pub use header::{Header, RecordedChange};
 #[cfg(feature = "check")]
 pub use history::History;
 pub use recorder::{Recorder, Stream};
+pub use recovery::Recovery;
 
 /// A reading of the recording clock, in microseconds. All streams of a history share one origin.
 pub type Micros = u64;

@@ -44,6 +44,7 @@ pub struct Recorder {
     sink: Sink,
     clock_uncertainty_us: Micros,
     clock_offset_us: Micros,
+    epoch: Option<u32>,
 }
 
 impl Recorder {
@@ -54,6 +55,7 @@ impl Recorder {
             sink: Sink::Memory(format::encode_preamble(STREAM_MAGIC)),
             clock_uncertainty_us: 0,
             clock_offset_us: 0,
+            epoch: None,
         }
     }
 
@@ -88,6 +90,12 @@ impl Recorder {
     /// Adds `clock_offset_us` to every later time, to move it to the history's reference clock.
     pub fn set_clock_offset(&mut self, clock_offset_us: Micros) {
         self.clock_offset_us = clock_offset_us;
+    }
+
+    /// States the epoch of all its events, which is by default that of the header. A client that
+    /// adopts another epoch finishes its stream, and begins a new one.
+    pub fn set_epoch(&mut self, epoch: u32) {
+        self.epoch = Some(epoch);
     }
 
     /// Records that `input`, which was due at `scheduled_us`, was first sent at `sent_us` or later.
@@ -160,6 +168,7 @@ impl Recorder {
         let trailer =
             [self.clock_uncertainty_us, end_us + self.clock_offset_us].map(u64::to_le_bytes);
         self.encoder.body.extend(trailer.as_flattened());
+        (self.encoder.body).extend(self.epoch.into_iter().flat_map(u32::to_le_bytes));
         self.flush_chunk();
         match self.sink {
             Sink::Memory(contents) => Ok(Stream(StreamLocation::Memory(contents))),

@@ -13,13 +13,14 @@ use vumara_protocol::{
 const REQUIRED_SIGNER_COUNT: usize = 3;
 const VERIFICATION_BATCH_LENGTH: usize = 64;
 
-/// A replica's claimed signature on a Merkle root.
-pub(super) type RootSignature = (Digest, ReplicaId, Signature);
+/// A replica's claimed signature on a Merkle root, in an epoch.
+pub(super) type RootSignature = (u32, Digest, ReplicaId, Signature);
 
 /// Checks the signers of `certificate`, and adds its signatures to `signatures` for
 /// [`find_invalid_signatures`]. It must have none of `invalid_signatures`.
 pub(super) fn check_certificate(
     certificate: &AnswerCertificate,
+    epoch: u32,
     invalid_signatures: &HashSet<RootSignature>,
     signatures: &mut HashSet<RootSignature>,
     roots: &mut RootCache,
@@ -35,7 +36,7 @@ pub(super) fn check_certificate(
         if earlier.last().is_none_or(|other| other.path != proof.path) {
             root = roots.compute_root(proof, leaf);
         }
-        let signature = (root, replica, proof.signature);
+        let signature = (epoch, root, replica, proof.signature);
         if invalid_signatures.contains(&signature) {
             return Err(format!("the signature of replica={replica} is invalid"));
         }
@@ -84,22 +85,21 @@ pub(super) fn find_invalid_signatures(
     options: &CheckOptions,
     signatures: &[RootSignature],
 ) -> Result<HashSet<RootSignature>, HistoryError> {
-    let epochs = (header.epoch..=u32::MAX)
-        .zip(
-            [&header.public_keys]
-                .into_iter()
-                .chain(&options.recovered_keys),
-        )
-        .map(|(epoch, keys)| Ok((epoch, list_verifiers(header, options, epoch, keys)?)))
-        .collect::<Result<Vec<_>, HistoryError>>()?;
+    let epochs = (options
+        .recoveries
+        .iter()
+        .map(|it| (it.epoch, &it.public_keys)))
+    .chain([(header.epoch, &header.public_keys)])
+    .map(|(epoch, keys)| Ok((epoch, list_verifiers(header, options, epoch, keys)?)))
+    .collect::<Result<Vec<_>, HistoryError>>()?;
     let are_valid = |epoch: u32, verifiers: &Verifiers, batch: &[RootSignature]| {
         let prefix = (SignatureDomain::AnswerRoot as u8, header.cluster_id, epoch);
-        let encode_message = |(root, ..): &RootSignature| {
+        let encode_message = |(_, root, ..): &RootSignature| {
             borsh::to_vec(&(prefix, root)).expect("writing to a Vec cannot fail")
         };
         let messages: Vec<_> = batch.iter().map(encode_message).collect();
         let items = batch.iter().zip(&messages);
-        let items = items.map(|((_, signer, signature), message)| SignedMessage {
+        let items = items.map(|((_, _, signer, signature), message)| SignedMessage {
             signer: *signer,
             message,
             signature,
@@ -111,8 +111,10 @@ pub(super) fn find_invalid_signatures(
         (verifiers.iter())
             .any(|(replica, verifier)| is_relevant(replica) && verifier.verify_signatures(&items))
     };
-    let has_invalid = |batch: &[_]| {
-        !(epochs.iter()).any(|(epoch, verifiers)| are_valid(*epoch, verifiers, batch))
+    let has_invalid = |batch: &[RootSignature]| {
+        !(epochs.iter()).any(|(epoch, verifiers)| {
+            batch.iter().all(|it| it.0 == *epoch) && are_valid(*epoch, verifiers, batch)
+        })
     };
     Ok((signatures.par_chunks(VERIFICATION_BATCH_LENGTH))
         .filter(|batch| has_invalid(batch))

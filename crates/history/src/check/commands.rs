@@ -5,6 +5,7 @@ use super::directives::{Directives, Status};
 use super::holdings::Holdings;
 use super::passages::Passages;
 use super::proposals::ProposalTracker;
+use super::recovery_steps::RECOVERY_OWNER;
 use super::sensors::{Claim, ReadPoint, Sensors};
 use super::steps::StepBounds;
 use super::tickets::Tickets;
@@ -407,6 +408,10 @@ pub(super) fn check_commands(
             tracker.add_unanswered(step);
             continue;
         };
+        if step.dispatcher == RECOVERY_OWNER {
+            tracker.apply_recovery(step);
+            continue;
+        }
         let can_show_clear = !matches!(step.command, Command::PermitOnSight { .. });
         let read_point = ReadPoint {
             subject: step.subject,

@@ -2,11 +2,11 @@
 
 use super::batches::BatchTable;
 use super::report::*;
-use crate::{Header, Micros};
+use crate::{Header, Micros, Recovery};
 use std::ops::Range;
 use std::sync::Arc;
 use vumara_authority::Parameters;
-use vumara_protocol::{PublicKey, REPLICA_COUNT, Verifier};
+use vumara_protocol::Verifier;
 
 /// The most by which the logical time of the rules can outrun real time.
 pub(super) const MAX_LOGICAL_LEAD_MS: u64 = 2_000;
@@ -29,9 +29,8 @@ pub struct CheckOptions {
     /// The limit for [`Statistics::batch_time_drift_ms`]. `None` by default, because batch time
     /// follows the replicas' wall clocks. Set it if they are correct.
     pub max_batch_time_drift_ms: Option<u64>,
-    /// The replicas' new keys after each disaster recovery that the history spans. Each raises the
-    /// epoch by 1, and imposes a restriction that no stream records.
-    pub recovered_keys: Vec<[PublicKey; REPLICA_COUNT]>,
+    /// The disaster recoveries that the history spans, by ascending epoch.
+    pub recoveries: Vec<Recovery>,
     /// Replaces Ed25519 under the header's public keys, for simulations with another scheme.
     pub verifier: Option<Arc<dyn Verifier>>,
     /// The most violations to list per promise: 20 by default.
@@ -48,7 +47,7 @@ impl Default for CheckOptions {
             excluded_intervals: Vec::new(),
             restart_intervals: Vec::new(),
             max_batch_time_drift_ms: None,
-            recovered_keys: Vec::new(),
+            recoveries: Vec::new(),
             verifier: None,
             max_violation_count: 20,
             max_pass_bytes: 128 << 20,
@@ -67,7 +66,12 @@ pub(super) struct Context<'a> {
 impl Context<'_> {
     /// Whether restrictions may exist that no dispatcher imposed during the history.
     pub(super) fn has_unknown_restrictions(&self) -> bool {
-        !self.header.starts_at_genesis || !self.options.recovered_keys.is_empty()
+        !self.header.starts_at_genesis
+    }
+
+    /// Returns the recovery that began the epoch of the batch at `height`.
+    pub(super) fn find_recovery(&self, height: u64) -> Option<&Recovery> {
+        (self.options.recoveries.iter()).rfind(|it| it.last_kept_height < height)
     }
 
     pub(super) fn report_violation(

@@ -14,7 +14,7 @@ pub(super) fn check_waits(
     statistics: &mut Statistics,
 ) {
     let mut next_answer_us = Micros::MAX;
-    for operation in operations.iter().rev() {
+    for operation in operations.iter().rev().filter(|it| !it.is_inherited) {
         statistics.input_count += 1;
         let ended_us = if let Some(response) = &operation.response {
             next_answer_us = next_answer_us.min(response.reception.received_us);

@@ -252,7 +252,7 @@ impl<'a> Directives<'a> {
             texts: Texts {
                 names: Registers::new(is_genesis.then_some(""), names),
                 reasons: Registers::new(None, reasons),
-                is_unknown: has_unrecorded_dispatcher || !context.options.recovered_keys.is_empty(),
+                is_unknown: has_unrecorded_dispatcher,
             },
             has_unrecorded_dispatcher,
         }

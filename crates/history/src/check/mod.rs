@@ -9,8 +9,10 @@ mod commands;
 mod context;
 mod deadline;
 mod directives;
+mod epoch_exclusion;
 mod holdings;
 mod intervals;
+mod lineage;
 mod lists;
 mod obstacles;
 mod operations;
@@ -23,6 +25,7 @@ mod position;
 mod proposals;
 mod queries;
 mod queue;
+mod recovery_steps;
 mod register;
 mod replies;
 mod report;
@@ -50,6 +53,7 @@ use holdings::Holdings;
 use partition::Partition;
 use passages::Passages;
 use rayon::prelude::*;
+use report::ViolationCollector;
 use sensors::{SensorShard, Sensors};
 use sessions::Revocations;
 use steps::StepBounds;
@@ -70,6 +74,23 @@ pub fn check_history(
         let reason = format!("sensor_count={sensors} must equal block_count={blocks}");
         return Err(HistoryError::from_reason("header", reason));
     }
+    lineage::validate_epochs(history, &options.recoveries)?;
+    if options.recoveries.is_empty() {
+        return check_order(history, options);
+    }
+    let collector = ViolationCollector::new(header.roster, options.max_violation_count);
+    epoch_exclusion::check_permissions(history, &options.recoveries, &collector)?;
+    let mut statistics = Statistics::default();
+    for lineage in lineage::list_lineages(history, options, &collector)? {
+        let report = check_order(&lineage.history, &lineage.options)?;
+        statistics = statistics.merge(collector.add_report(report));
+    }
+    Ok(collector.into_report(statistics))
+}
+
+/// Checks a history whose answers are all in one total order.
+fn check_order(history: &History, options: &CheckOptions) -> Result<CheckReport, HistoryError> {
+    let header = &history.header;
     let mut survey = Survey::build(history, options)?;
     let observations = std::mem::take(&mut survey.observations);
     let context = &Context {
@@ -89,6 +110,7 @@ pub fn check_history(
         let chain = sessions::check_device(context, &revocations, operations, &mut statistics);
         commands.extend(CommandStep::decode_chain(context, chain));
     }
+    commands.extend(recovery_steps::list_steps(context, &commands));
     commands.sort_by_key(|step| step.window.from);
 
     let mut timelines = Timelines::build(context, partition, &revocations, &mut statistics);

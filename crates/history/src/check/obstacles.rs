@@ -202,9 +202,12 @@ impl ReplyCheck<'_> {
                 .is_ok()
         };
         let is_stop = |blocks| is_lowest(Effect::Stop(self.train, blocks), Some(id.0));
+        // The train's own stop takes precedence, even over a lower `StopBlocks` of the block.
+        let held_blocks = &blocks[..self.step.min_retained_count];
+        let may_have_no_stop = || is_lowest(Effect::Stop(self.train, held_blocks), None);
         let may_be_stopped = self.step.may_be_accepted_move()
             && is_lowest(Effect::Closure(block), None)
-            && (is_stop(&blocks[index..=index])
+            && (is_stop(&blocks[index..=index]) && may_have_no_stop()
                 || (self.step.retained_count == Some(index) && is_stop(&blocks[..index])));
         if !may_be_stopped {
             known_state.check_closure(read_point, block, Some(id), &passage);

@@ -20,6 +20,18 @@ fn create_digest_key(digest: &[u8; 32]) -> InputKey {
 }
 
 impl Reception {
+    /// Returns `None` for an input.
+    pub fn from_event(event: &Event<'_>) -> Option<Self> {
+        match event {
+            Event::Input { .. } => None,
+            Event::Acknowledgement(event) => Some(event.into()),
+            Event::Certificate {
+                certificate,
+                received_us,
+            } => Some(Self::from_answer(&certificate.answer, *received_us)),
+        }
+    }
+
     pub fn from_answer(answer: &Answer, received_us: Micros) -> Self {
         Self {
             height: answer.height,
@@ -74,6 +86,8 @@ pub(super) struct Operation {
     pub latest_sent_us: Micros,
     /// When its client stopped waiting for answers.
     pub stream_end_us: Micros,
+    /// Whether it is of an earlier epoch, whose lineage has its wait.
+    pub is_inherited: bool,
     pub response: Option<Response>,
 }
 
@@ -135,6 +149,7 @@ impl DeviceEvents {
                 earliest_sent_us: sent_us.saturating_sub(stream.clock_uncertainty_us),
                 latest_sent_us: sent_us.saturating_add(stream.clock_uncertainty_us),
                 stream_end_us: stream.end_us,
+                is_inherited: stream.cutoff.is_some(),
                 response: None,
             }),
             Event::Acknowledgement(event) => {

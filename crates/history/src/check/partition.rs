@@ -67,6 +67,7 @@ impl<'a> Partition<'a> {
                             let signatures = &mut signatures;
                             certificates::check_certificate(
                                 certificate,
+                                stream.epoch,
                                 invalid,
                                 signatures,
                                 &mut roots,

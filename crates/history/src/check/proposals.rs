@@ -231,6 +231,14 @@ impl<'a> ProposalTracker<'a> {
         }
     }
 
+    /// Notes the effects of a step of a recovery.
+    pub fn apply_recovery(&mut self, step: &CommandStep) {
+        self.proposals.clear();
+        if let Command::ImposeWithReason { id, .. } = step.command {
+            self.owners.insert(id, step.dispatcher);
+        }
+    }
+
     /// Notes the effects of an answered command on proposals and owners.
     pub fn apply_reply(&mut self, step: &CommandStep, reply: &CommandReply) {
         match (&step.command, reply) {

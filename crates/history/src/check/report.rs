@@ -48,7 +48,7 @@ impl Display for Violation {
     }
 }
 
-/// How much was checked.
+/// How much was checked. Except for its inputs, what a recovery keeps counts again in the next epoch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Statistics {
     /// Distinct inputs of all kinds.
@@ -183,13 +183,25 @@ impl ViolationCollector {
             device: subject.device,
             message: format!("{}: {reason}", subject.describe(&self.roster)),
         };
+        self.add_violation(violation, 1);
+    }
+
+    fn add_violation(&self, violation: Violation, count: u64) {
         let mut promises = self.promises.lock().expect("no holder of the lock panics");
-        let (count, violations) = promises.entry(promise).or_default();
-        *count += 1;
+        let (total_count, violations) = promises.entry(violation.promise).or_default();
+        *total_count += count;
         violations.insert(violation);
         if violations.len() > self.max_violation_count {
             violations.pop_last();
         }
+    }
+
+    /// Takes over the violations of `report`, and returns its statistics.
+    pub fn add_report(&self, mut report: CheckReport) -> Statistics {
+        for violation in report.violations {
+            self.add_violation(violation, std::mem::take(&mut report.violation_count));
+        }
+        report.statistics
     }
 
     pub fn into_report(self, statistics: Statistics) -> CheckReport {

@@ -193,9 +193,32 @@ impl<'a> Sensors<'a> {
         )
     }
 
-    /// Whether `claim` holds at `read_point` if `record` is the stored report.
-    fn can_explain(&self, record: &Record, read_point: &ReadPoint, claim: &Claim) -> bool {
+    /// Whether a fence of rule 28 may have made `record`, one of `records`, `Disturbed` by `height`.
+    fn may_be_fenced(&self, records: &[Record], record: &Record, height: u64) -> bool {
+        let Some(recovery) = self.context.find_recovery(height) else {
+            return false;
+        };
+        let durations_ms = (self.context.header.iter_parameters(0..=height))
+            .map(|it| it.report_max_age_ms + it.removal_wait_ms + MAX_LOGICAL_LEAD_MS);
+        let step_count = durations_ms.max().unwrap_or(0).div_ceil(STEP_MS) + 2;
+        let kept_count = records.partition_point(|it| it.index / 2 <= recovery.last_kept_height);
+        (records[kept_count..]
+            .iter()
+            .find(|it| it.base_distance == 0))
+        .and_then(|first| self.steps.find_height_after(first.index / 2, step_count))
+        .is_none_or(|end_height| record.reference_height < end_height)
+    }
+
+    /// Whether `claim` holds at `read_point` if `records[index]` is the stored report.
+    fn can_explain(
+        &self,
+        records: &[Record],
+        index: usize,
+        read_point: &ReadPoint,
+        claim: &Claim,
+    ) -> bool {
         let (header, height) = (self.context.header, read_point.position.height);
+        let record = &records[index];
         let (min_height, max_height) = match record.state {
             State::Occupied => return claim.allows_occupied,
             State::Disturbed => return claim.allows_unknown,
@@ -219,6 +242,7 @@ impl<'a> Sensors<'a> {
                 || record.base_distance > 0 && min_height >= record.index / 2
                 || may_have_expired()
                 || may_share_time()
+                || self.may_be_fenced(records, record, height)
         };
         let may_be_unconfirmed = || {
             let limit_ms = (header.iter_parameters(0..=height).map(compute_age_limit_ms)).max();
@@ -249,8 +273,9 @@ impl<'a> Sensors<'a> {
 
     /// Whether `claim` may hold for `block` at `read_point`.
     pub fn is_possible(&self, block: BlockId, read_point: &ReadPoint, claim: &Claim) -> bool {
-        let (records, candidates) = self.find_candidates(block, Window::at(read_point.position));
-        (records[candidates].iter()).any(|record| self.can_explain(record, read_point, claim))
+        let (records, mut candidates) =
+            self.find_candidates(block, Window::at(read_point.position));
+        candidates.any(|index| self.can_explain(records, index, read_point, claim))
     }
 
     /// Whether `block` may have been reported occupied somewhere in `window`.
@@ -303,7 +328,7 @@ impl<'a> Sensors<'a> {
         observation: &Observation,
     ) -> Option<usize> {
         let explanation = (candidates.clone())
-            .find(|index| self.can_explain(&records[*index], read_point, &observation.claim));
+            .find(|index| self.can_explain(records, *index, read_point, &observation.claim));
         if explanation.is_none() {
             let Record {
                 index,

@@ -3,6 +3,7 @@
 use super::Context;
 use super::command_step::CommandStep;
 use super::position::Position;
+use super::recovery_steps::RECOVERY_OWNER;
 use super::steps::StepBounds;
 use super::{Promise, report::Subject};
 use std::collections::BTreeMap;
@@ -172,14 +173,21 @@ impl<'a> SerialTracker<'a> {
         let is_answered = step.reply.is_some();
         let is_counted = is_answered && !self.has_unrecorded_creations();
         let count = self.answered_creation_count;
+        let is_recovery = step.dispatcher == RECOVERY_OWNER;
+        // A recovery's own steps follow the last kept batch.
+        let height = step.window.from.height.saturating_add(is_recovery.into());
+        let is_epoch_known = !self.context.has_unknown_restrictions()
+            && (is_answered || self.context.options.recoveries.is_empty());
         let creation = Creation {
             step,
-            epoch: (!self.context.has_unknown_restrictions()).then_some(0),
+            epoch: is_epoch_known
+                .then(|| self.context.find_recovery(height).map_or(0, |it| it.epoch)),
             numbers: match is_counted {
                 true => count..=count + self.unanswered_creation_count,
                 false => 0..=u64::MAX,
             },
             is_reused: match self.used_buckets.get(&id.get_bucket()) {
+                _ if is_recovery => Some(false),
                 Some(is_certain) => is_certain.then_some(true),
                 None => is_counted.then_some(false),
             },

@@ -51,6 +51,7 @@ impl Scanner<'_> {
                     scan.certificate_count += 1;
                     let result = certificates::check_certificate(
                         certificate,
+                        stream.epoch,
                         &self.invalid_signatures,
                         &mut scan.signatures,
                         &mut roots,
@@ -114,8 +115,9 @@ impl Survey {
             .par_iter_mut()
             .flat_map_iter(take_signatures)
             .collect();
-        signatures
-            .par_sort_unstable_by_key(|(root, replica, signature)| (*root, *replica, signature.0));
+        signatures.par_sort_unstable_by_key(|(epoch, root, replica, signature)| {
+            (*epoch, *root, *replica, signature.0)
+        });
         signatures.dedup();
         let invalid = certificates::find_invalid_signatures(header, options, &signatures)?;
         if !invalid.is_empty() {

@@ -83,10 +83,7 @@ impl TicketSearch<'_> {
         let end_us = batches
             .get_earliest_decision_us(position.height)
             .saturating_add(lifetime_us);
-        let Some(last) = batches
-            .find_last_seen_before(end_us)
-            .filter(|_| options.recovered_keys.is_empty())
-        else {
+        let Some(last) = batches.find_last_seen_before(end_us) else {
             return Position::START;
         };
         let end = Position::after_batch(last.reception.height);
@@ -95,9 +92,10 @@ impl TicketSearch<'_> {
             .statuses
             .iter_writes(train.0, Window::new(position, end)))
         .filter(|write| write.value == Status::Removing);
-        let changes = (header.changes.iter())
-            .filter(|change| change.link.height >= position.height)
-            .map(|change| Position::after_batch(change.link.height));
+        let changes = (header.changes.iter().map(|change| change.link.height))
+            .chain(options.recoveries.iter().map(|it| it.last_kept_height))
+            .filter(|&height| height >= position.height)
+            .map(Position::after_batch);
         (removals.map(|write| write.window.from).chain(changes)).fold(end, Position::min)
     }
 

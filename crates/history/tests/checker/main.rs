@@ -3,6 +3,7 @@
 mod areas;
 mod changed_cluster;
 mod degraded_working;
+mod epochs;
 mod logical_time;
 mod queue;
 mod random_histories;

@@ -168,3 +168,24 @@ fn closure_is_in_force_exactly_while_its_track_is_clear() {
         );
     }
 }
+
+#[test]
+fn block_stop_that_is_named_instead_of_the_own_stop_is_unjustified() {
+    assert_detected(
+        Promise::Justification,
+        "no restriction explains",
+        |script| {
+            let (id, block) = (RestrictionId(3), BlockId(1));
+            let restriction = Restriction::StopBlocks {
+                blocks: vec![block],
+            };
+            script.execute_command(DISPATCHER, &Command::Impose { id, restriction });
+            script.execute_command(DISPATCHER, &build_stop(Restriction::StopAll));
+            script.execute_move(EASTBOUND_TRAIN, 2);
+            script.alter_decision(|reply: &mut TrainReply| {
+                let obstacle = Obstacle::Closed { id };
+                reply.outcome = Outcome::Accepted(AuthorityEnd::Obstructed { block, obstacle });
+            });
+        },
+    );
+}

@@ -146,27 +146,6 @@ fn lost_grant_breaks_durability() {
 }
 
 #[test]
-fn grant_that_a_disaster_recovery_loses_breaks_durability() {
-    assert_detected(Promise::Durability, "block=1, granted by", |script| {
-        let input = script.send_move(EASTBOUND_TRAIN, 3);
-        script.execute_and_forget(input);
-        let recorded_count = script.service.entries.len();
-        let (id, restriction) = (RestrictionId(0), Restriction::StopAll);
-        let input = script.send_command(DISPATCHER, Command::Impose { id, restriction });
-        script.execute_input(input);
-        script.service.entries.truncate(recorded_count);
-        script.service.header.epoch += 1;
-        let input = script.send_report(1, OCCUPIED);
-        script.execute_input(input);
-        script.execute_move(EASTBOUND_TRAIN, 3);
-        let input = script.send_command(DISPATCHER, Command::Lift { id });
-        script.execute_input(input);
-        script.service.header.epoch -= 1;
-        script.service.options.recovered_keys = vec![script.service.header.public_keys];
-    });
-}
-
-#[test]
 fn lost_restriction_breaks_durability() {
     let blocks = || vec![BlockId(2)];
     for restriction in [

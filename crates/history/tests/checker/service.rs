@@ -1,10 +1,13 @@
 //! One state machine that stands for a whole cluster, and the log of its clients.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use vumara_authority::{Configuration, DispatcherId, Encoding, Layout, Parameters};
+use vumara_authority::{Configuration, DispatcherId, Encoding, Layout, Parameters, RestrictionId};
 use vumara_change::{Amendment, Change, ClusterCommand, Link};
 use vumara_execution::{Implementation, StateMachine, create_genesis};
-use vumara_history::{CheckOptions, CheckReport, Header, History, Recorder, check_history};
+use vumara_history::{
+    CheckOptions, CheckReport, Header, History, Recorder, Recovery, check_history,
+};
 use vumara_protocol::frame::Acknowledgement;
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{
@@ -61,9 +64,20 @@ impl Verifier for HashScheme {
     }
 }
 
+/// The replicas of an epoch that the clients do not use at present.
+pub struct OtherEpoch {
+    epoch: u32,
+    machine: StateMachine,
+    decision_times_us: Vec<u64>,
+}
+
 pub struct Service {
     pub header: Header,
     pub machine: StateMachine,
+    /// The epoch that answers are signed for.
+    pub epoch: u32,
+    /// The clients' epoch for the entries after each time.
+    epoch_changes: Vec<(u64, u32)>,
     pub now_us: u64,
     pub entries: Vec<(u64, Entry)>,
     pub uses_ed25519: bool,
@@ -111,6 +125,8 @@ impl Service {
         };
         let cluster = header.to_cluster(Arc::new(HashScheme));
         Self {
+            epoch: header.epoch,
+            epoch_changes: Vec::new(),
             header,
             machine: StateMachine::restore(&cluster, &configuration, &implementation, &genesis)
                 .unwrap(),
@@ -161,7 +177,7 @@ impl Service {
         let fields = (
             SignatureDomain::AnswerRoot as u8,
             CLUSTER_ID,
-            self.header.epoch,
+            self.epoch,
             tree.root(),
         );
         let message = borsh::to_vec(&fields).unwrap();
@@ -255,15 +271,65 @@ impl Service {
         true
     }
 
-    /// Records the log into one stream per group of devices.
+    /// Begins the next epoch from `kept`, with fences of `fence_duration_ms`. Returns the old one.
+    pub fn recover(
+        &mut self,
+        kept: StateMachine,
+        may_have_lost_answers: bool,
+        fence_duration_ms: u64,
+    ) -> OtherEpoch {
+        let epoch = self.epoch + 1;
+        self.options.recoveries.push(Recovery {
+            epoch,
+            public_keys: self.header.public_keys,
+            last_kept_height: kept.last_batch().height,
+            may_have_lost_answers,
+            stop_order: RestrictionId(u32::MAX),
+            on_sight_stops: Vec::new(),
+            unrecorded_lift_us: None,
+        });
+        let genesis = kept.create_epoch_genesis(vumara_authority::Recovery {
+            epoch,
+            may_have_lost_answers,
+            fence_duration_ms,
+        });
+        let cluster = self.header.to_cluster(Arc::new(HashScheme));
+        let machine = StateMachine::restore(
+            &cluster,
+            &self.configuration,
+            &self.implementation,
+            &genesis.unwrap(),
+        );
+        let mut other = OtherEpoch {
+            epoch,
+            machine: machine.unwrap(),
+            decision_times_us: self.decision_times_us.clone(),
+        };
+        self.swap_epoch(&mut other);
+        other
+    }
+
+    /// Lets the clients use `other`, which becomes the epoch that they have used so far.
+    pub fn swap_epoch(&mut self, other: &mut OtherEpoch) {
+        std::mem::swap(&mut self.epoch, &mut other.epoch);
+        std::mem::swap(&mut self.machine, &mut other.machine);
+        std::mem::swap(&mut self.decision_times_us, &mut other.decision_times_us);
+        self.epoch_changes.push((self.now_us, self.epoch));
+    }
+
+    /// Records the log into one stream per epoch and group of devices.
     pub fn record_history(&self) -> History {
-        let mut recorders: Vec<_> = (0..STREAM_COUNT).map(|_| Recorder::in_memory()).collect();
+        let mut recorders = BTreeMap::new();
         for &(time_us, ref entry) in &self.entries {
-            let recorder = &mut recorders[entry.get_device().0 as usize % STREAM_COUNT];
+            let change = self.epoch_changes.iter().rfind(|it| it.0 < time_us);
+            let epoch = change.map_or(self.header.epoch, |it| it.1);
+            let key = (epoch, entry.get_device().0 as usize % STREAM_COUNT);
+            let recorder = recorders.entry(key).or_insert_with(Recorder::in_memory);
+            recorder.set_epoch(epoch);
             entry.record(recorder, time_us);
         }
         let streams = recorders
-            .into_iter()
+            .into_values()
             .map(|it| it.finish(self.now_us).unwrap());
         History::new(self.header.clone(), streams.collect()).unwrap()
     }

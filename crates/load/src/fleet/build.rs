@@ -188,10 +188,11 @@ impl Fleet {
                 None => vec![path.clone()],
             });
         let mut histories = Vec::new();
-        for directory in directories {
+        for (directory, cluster) in directories.into_iter().zip(&setup.clusters) {
             // The random part keeps a resumed run from colliding with an earlier one.
             let name = format!("load-{region_index}-{:08x}", rand::random::<u32>());
             let mut recorder = Recorder::create(&directory, &name)?;
+            recorder.set_epoch(cluster.epoch);
             recorder.set_clock_uncertainty(config.clock_uncertainty_us);
             recorder.set_clock_offset(config.history_clock_offset_us);
             histories.push((recorder, directory.join(name + ".stream")));
