@@ -8,6 +8,7 @@ mod diagnostic;
 
 mod arguments;
 mod audit;
+mod backup;
 mod change;
 mod console;
 mod control_room;
@@ -48,6 +49,10 @@ enum Command {
     Status(status::Arguments),
     /// Begin a new epoch from the surviving data directories, after 3 or more disks were lost
     Recover(recover::Arguments),
+    /// Save a replica's identity, an observer's key and log, or the provisioning files
+    Backup(backup::BackupArguments),
+    /// Restore a backup, after checking it against the running cluster
+    Restore(backup::RestoreArguments),
     /// Follow the cluster, keep the audit log and serve the dashboard
     Observer(observer::Arguments),
     /// Serve one dashboard for all areas of a network, from their observers
@@ -83,6 +88,8 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Replica(arguments) => replica::run(arguments),
         Command::Status(arguments) => status::run(arguments),
         Command::Recover(arguments) => recover::run(arguments),
+        Command::Backup(arguments) => backup::run_backup(arguments),
+        Command::Restore(arguments) => backup::run_restore(arguments),
         Command::Observer(arguments) => observer::run(arguments),
         Command::ControlRoom(arguments) => control_room::run(arguments),
         Command::Audit(arguments) => audit::run(arguments),

@@ -11,7 +11,7 @@ use vumara_protocol::{ClusterId, ReplicaId};
 
 /// Fails unless the device address of `replica` sends that replica's Hello, and then a Pong, within
 /// `timeout`. A connection alone proves nothing: a proxy or the kernel of a hung process accepts it.
-pub(crate) fn probe_device_port(
+pub fn probe_device_port(
     config: &ClusterConfig,
     replica: ReplicaId,
     timeout: Duration,

@@ -14,6 +14,7 @@ mod summary;
 mod system;
 pub mod upgrade;
 
+pub use device_port::probe_device_port;
 pub use lifecycle::{Shutdown, ThreadGroup};
 pub use links::{fetch_links, fetch_links_from};
 pub use listener::{accept_connection, accept_connections};

@@ -1,0 +1,27 @@
+//! `vumara backup` and `vumara restore`
+
+mod restore;
+mod save;
+mod store;
+
+pub use restore::{RestoreArguments, run_restore};
+pub use save::{BackupArguments, run_backup};
+
+use vumara_config::ClusterDirectory;
+
+const REPLICA_FILE: &str = "replica.toml";
+const REPLICA_KEY_FILE: &str = "replica.key";
+const PROVISIONING_FILE: &str = "provisioning.key";
+const OBSERVER_KEY_FILE: &str = "observer.key";
+const AUDIT_DIRECTORY: &str = "audit";
+/// Beside `replica.toml`, or in the audit log's directory.
+const PROGRAM_DIRECTORY: &str = "programs";
+
+/// The files without a secret that lie beside the cluster file.
+const PUBLIC_FILES: [&str; 5] = [
+    ClusterDirectory::LAYOUT_FILE,
+    ClusterDirectory::GENESIS_FILE,
+    ClusterDirectory::CHANGES_FILE,
+    "recovery.bin",
+    "key-records.toml",
+];
