@@ -130,6 +130,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} lost its log, and cannot rejoin until 5 others finalize a batch."
+      # A rejoin usually ends between two scrapes, but the disk that caused it needs a look.
+      - alert: VumaraHistoryWasLost
+        expr: count by (cluster, instance) (time() - (vumara_history_loss_timestamp_seconds{job="vumara"} > 0) < 900)
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} started without its vote history in the last 15 minutes."
       - alert: VumaraCheckpointsStalled
         expr: >-
           count by (cluster, instance) (changes(vumara_stable_height{job="vumara"}[5m]) == 0)

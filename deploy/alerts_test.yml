@@ -123,6 +123,18 @@ tests:
           - {labels: '{alertname="VumaraCheckpointsStalled", cluster="a", instance="r1"}', value: 1}
           - {labels: '{alertname="VumaraClockOffset", cluster="a", instance="r0"}', value: 1}
           - {labels: '{alertname="VumaraClockOffset", cluster="a", instance="r1"}', value: 1}
+  - name: a short loss of the vote history is reported for 15 minutes
+    interval: 15s
+    input_series:
+      - {series: 'vumara_history_loss_timestamp_seconds{job="vumara", cluster="a", instance="r0"}', values: 0x3 50x80}
+      - {series: 'vumara_history_loss_timestamp_seconds{job="vumara", cluster="a", instance="r1"}', values: 0x84}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing", alertname="VumaraHistoryWasLost"})
+        eval_time: 2m
+        exp_samples: [{labels: '{instance="r0"}', value: 1}]
+      - expr: count by (instance) (ALERTS{alertstate="firing", alertname="VumaraHistoryWasLost"})
+        eval_time: 17m
+        exp_samples: []
   - name: two liars cannot pretend that devices are served
     interval: 15s
     input_series:

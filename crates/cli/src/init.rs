@@ -1,7 +1,7 @@
 //! `vumara init`
 
 use std::io::{self, Write};
-use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -78,12 +78,31 @@ pub fn resolve_address(text: &str) -> Result<SocketAddr> {
         "port={} must be from 1 to {maximum_port}",
         address.port()
     );
+    let is_unreachable = match address.ip() {
+        IpAddr::V4(ip) => ip.is_broadcast(),
+        IpAddr::V6(ip) => ip.is_unicast_link_local(),
+    };
     ensure!(
-        !address.ip().is_unspecified(),
+        !is_unreachable && !address.ip().is_multicast() && !address.ip().is_unspecified(),
         "other replicas cannot dial {}",
         address.ip()
     );
     Ok(address)
+}
+
+/// Refuses a loopback address beside another one, as a host's own name often resolves to.
+pub fn check_reachability(addresses: &[SocketAddr]) -> Result<()> {
+    let find_address = |is_loopback| {
+        addresses
+            .iter()
+            .find(|it| it.ip().is_loopback() == is_loopback)
+    };
+    if let (Some(local), Some(remote)) = (find_address(true), find_address(false)) {
+        bail!(
+            "the replica at {remote} cannot reach the loopback address {local}: give every replica an address of its network interface"
+        );
+    }
+    Ok(())
 }
 
 /// Returns the addresses by area.
@@ -109,6 +128,7 @@ fn assign_addresses(
         "--addresses has {} entries, expected {replica_count}",
         bases.len()
     );
+    check_reachability(&bases)?;
     for (index, base) in bases.iter().enumerate() {
         let overlaps = |other: &&SocketAddr| {
             other.ip() == base.ip() && other.port().abs_diff(base.port()) < PORTS_PER_REPLICA
@@ -265,6 +285,17 @@ fn print_instructions(
             file.display(),
             entry.addresses.peer,
             entry.implementation
+        )?;
+    }
+    writeln!(
+        output,
+        "Save each with `vumara backup`, which leaves data/ out."
+    )?;
+    let addresses = cluster.replicas[0].addresses;
+    if addresses.http.ip() != addresses.peer.ip() {
+        writeln!(
+            output,
+            "Without --expose-http, `vumara status` and Prometheus see a replica only from its own machine."
         )?;
     }
     writeln!(

@@ -241,7 +241,7 @@ fn a_slow_archive_loses_no_batch_to_pruning_or_to_a_restart() {
         let mut cluster = LocalCluster::create();
         // The archive thread blocks while it opens a FIFO.
         let fifo_paths = Vec::from_iter((0..7).map(|index| {
-            let directory = cluster.get_replica_path(index, "data.archive");
+            let directory = cluster.get_replica_path(index, "data/archive");
             fs::create_dir(&directory).unwrap();
             directory.join("0000000000-00000000000000000001.batches")
         }));
@@ -273,7 +273,7 @@ fn ordering_continues_without_an_archive_and_the_gap_is_reported() {
     let mut cluster = LocalCluster::create();
     for index in 0..7 {
         fs::write(
-            cluster.get_replica_path(index, "data.archive"),
+            cluster.get_replica_path(index, "data/archive"),
             "not a directory",
         )
         .unwrap();

@@ -31,7 +31,7 @@ fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let paths = fs::read_dir(directory)
         .unwrap()
         .map(|entry| entry.unwrap().path());
-    paths
+    (paths.filter(|path| path.is_file()))
         .map(|path| (path.clone(), fs::read(path).unwrap()))
         .collect()
 }

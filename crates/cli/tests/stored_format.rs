@@ -60,6 +60,7 @@ fn record_fixture(fixture: &Path) {
     cluster.stop_replica(0, Signal::TERM);
     let _ = fs::remove_dir_all(fixture);
     copy_directory(&data_path, &fixture.join("data"));
+    fs::remove_dir_all(fixture.join("data/archive")).unwrap();
     for name in [
         ClusterDirectory::CLUSTER_FILE,
         ClusterDirectory::LAYOUT_FILE,

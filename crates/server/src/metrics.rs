@@ -32,6 +32,8 @@ pub(crate) struct Metrics {
     pub archive_bytes: Gauge,
     /// 1 while the archive cannot be written.
     pub archive_failed: Gauge,
+    /// The Unix time of this process's start if that found no vote history, or 0.
+    pub history_loss_time_s: Gauge,
     pub log_sync_seconds: Histogram,
     pub execution_seconds: Histogram,
     pub snapshot_seconds: Histogram,
@@ -59,6 +61,7 @@ impl Default for Metrics {
             log_bytes: Gauge::default(),
             archive_bytes: Gauge::default(),
             archive_failed: Gauge::default(),
+            history_loss_time_s: Gauge::default(),
             // One bound is the 20 ms of the alert for a slow disk.
             log_sync_seconds: create_histogram(0.02 / 128.0),
             execution_seconds: create_histogram(0.000_025),
@@ -158,6 +161,11 @@ impl Metrics {
             "device_connections",
             "Open device connections",
             self.device_connections.clone(),
+        );
+        registry.register(
+            "history_loss_timestamp_seconds",
+            "When this process started without its vote history, or 0",
+            self.history_loss_time_s.clone(),
         );
         registry.register(
             "log_bytes",

@@ -210,6 +210,7 @@ fn start_threads(
     let metrics = Arc::new(Metrics::default());
     let snapshot_chain =
         (start.snapshot.as_ref()).and_then(|image| read_snapshot_chain(image, &identity.cluster));
+    let start_time_s = (start.wall_clock_ms / 1000) as i64;
     let node = Node::new(
         Identity {
             cluster: schedule.create_ordering_cluster(snapshot_chain),
@@ -220,6 +221,9 @@ fn start_threads(
         clock.read_micros(),
     );
     let node_status = node.get_status(clock.read_micros());
+    if node_status.phase == vumara_consensus::Phase::HistoryLost {
+        metrics.history_loss_time_s.set(start_time_s);
+    }
     let status = Arc::new(StatusBoard::new(
         cluster.clone(),
         replica,
@@ -356,8 +360,7 @@ fn start_threads(
         ordering_waker,
     };
     let archive = Arc::new(Archive::new(
-        (config.archive.directory.clone())
-            .unwrap_or_else(|| config.data_directory.with_added_extension("archive")),
+        (config.archive.directory.clone()).unwrap_or_else(|| config.data_directory.join("archive")),
         &schedule,
         config.archive.choose_max_bytes(&cluster.roster),
     ));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use vumara_config::ClusterConfig;
+use vumara_config::{ClusterConfig, ReplicaAddresses};
 use vumara_protocol::{AGREEMENT_QUORUM, ClusterId, EquivocationProof, MATCH_QUORUM, ReplicaId};
 
 use crate::device_port::{check_sender, probe_device_port};
@@ -203,6 +203,16 @@ fn compute_fault_margin(replicas: &[ReplicaSummary]) -> i32 {
         .expect("the empty group is connected")
 }
 
+/// Explains why a replica on another machine may be healthy although its report is missing.
+fn get_http_hint(addresses: ReplicaAddresses) -> &'static str {
+    match addresses.http.ip().is_loopback() && !addresses.device.ip().is_loopback() {
+        true => {
+            ". It serves HTTP only to its own machine: see --expose-http of `vumara init` and `vumara change prepare`"
+        }
+        false => "",
+    }
+}
+
 impl ClusterSummary {
     /// Asks all replicas at once, and then probes the device ports of those that respond. Each of
     /// the two steps takes at most `timeout`.
@@ -210,8 +220,9 @@ impl ClusterSummary {
         let fetch_report = |replica| {
             let addresses = config.get_replica(replica).addresses;
             Ok(ReplicaReport {
-                status: fetch_status(addresses.http, timeout)
-                    .map_err(|error| format!("{}: {error}", addresses.http))?,
+                status: fetch_status(addresses.http, timeout).map_err(|error| {
+                    format!("{}: {error}{}", addresses.http, get_http_hint(addresses))
+                })?,
                 device_port_error: (probe_device_port(config, replica, timeout).err())
                     .map(|error| format!("{}: {error}", addresses.device)),
             })

@@ -27,7 +27,7 @@ const TIMER_SLACK: Duration = Duration::from_millis(25);
 const IDLE_TIMEOUT_MS: u32 = 30_000;
 /// What fits in the smallest MTU of IPv6. Only loopback looks for more, because quinn takes random
 /// loss for a smaller MTU, and shards of the earlier length can then not be sent.
-const DATAGRAM_BYTES: u16 = 1_232;
+pub(crate) const DATAGRAM_BYTES: u16 = 1_232;
 const MAX_LOOPBACK_DATAGRAM_BYTES: u16 = 16_384;
 /// One system call sends at most this many bytes.
 const MAX_TRANSMIT_BYTES: usize = 60_000;

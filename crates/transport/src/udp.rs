@@ -9,14 +9,18 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Socket, Type};
-use vumara_protocol::{REPLICA_COUNT, ReplicaId};
+use vumara_protocol::{REPLICA_COUNT, ReplicaId, ReplicaMask};
 
+use crate::connection::DATAGRAM_BYTES;
 use crate::{Datagram, Network};
 
 /// The kernel lowers this to `net.core.rmem_max` and `net.core.wmem_max`.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 /// The kernel's timestamps are wall-clock times, so an older one may only show a step of that clock.
 const MAX_DATAGRAM_AGE: Duration = Duration::from_secs(1);
+/// `EMSGSIZE` on Linux, for which `io::ErrorKind` has no variant.
+const MESSAGE_TOO_LONG: i32 = 90;
+const MTU_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const READ_BUFFER_COUNT: usize = 8;
 /// Holds any datagram, or the datagrams that receive offload has joined.
 const READ_BUFFER_BYTES: usize = 64 << 10;
@@ -50,10 +54,10 @@ impl UdpSocket {
         })
     }
 
-    fn send_transmit(&self, transmit: &Transmit<'_>) {
-        if let Err(error) = self.state.try_send((&self.socket).into(), transmit) {
+    fn send_transmit(&self, transmit: &Transmit<'_>) -> io::Result<()> {
+        (self.state.try_send((&self.socket).into(), transmit)).inspect_err(|error| {
             tracing::trace!(remote = %transmit.destination, %error, "cannot send a datagram");
-        }
+        })
     }
 }
 
@@ -63,6 +67,9 @@ pub struct UdpNetwork {
     address: SocketAddr,
     registry: Registry,
     buffers: Vec<u8>,
+    /// The peers that are reached by another route than the listener's, such as a tunnel.
+    rerouted_peers: ReplicaMask,
+    mtu_warned_at: Option<Instant>,
 }
 
 impl UdpNetwork {
@@ -78,7 +85,25 @@ impl UdpNetwork {
             address,
             registry: registry.try_clone()?,
             buffers: vec![0; READ_BUFFER_COUNT * READ_BUFFER_BYTES],
+            rerouted_peers: ReplicaMask::default(),
+            mtu_warned_at: None,
         })
+    }
+
+    /// Lets the kernel choose the address from which `peers` are dialed. The others are dialed from
+    /// the listener's, which is the one that a firewall knows.
+    pub fn set_rerouted_peers(&mut self, peers: ReplicaMask) {
+        self.rerouted_peers = peers;
+    }
+
+    /// Logs `error` if it says that the route to `remote` cannot carry the smallest datagrams.
+    fn warn_of_small_mtu(&mut self, remote: SocketAddr, error: &io::Error) {
+        if error.raw_os_error() == Some(MESSAGE_TOO_LONG)
+            && (self.mtu_warned_at).is_none_or(|it| it.elapsed() >= MTU_WARNING_INTERVAL)
+        {
+            self.mtu_warned_at = Some(Instant::now());
+            tracing::warn!(%remote, "the route's MTU is too small: a peer link needs 1280 bytes");
+        }
     }
 
     /// Returns the listener's address.
@@ -109,7 +134,11 @@ impl Network for UdpNetwork {
     type Socket = UdpSocket;
 
     fn dial_peer(&mut self, peer: ReplicaId, remote: SocketAddr) -> io::Result<UdpSocket> {
+        let get_scope = |address: SocketAddr| (address.is_ipv4(), address.ip().is_loopback());
+        let is_direct =
+            !self.rerouted_peers.contains(peer) && get_scope(self.address) == get_scope(remote);
         let local_ip: IpAddr = match remote {
+            _ if is_direct => self.address.ip(),
             SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
             SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
         };
@@ -141,12 +170,17 @@ impl Network for UdpNetwork {
                 segment_size: Some(segment_bytes),
                 src_ip: None,
             };
-            socket.send_transmit(&transmit);
+            // Longer datagrams only probe for a higher MTU.
+            if let Err(error) = socket.send_transmit(&transmit)
+                && segment_bytes <= DATAGRAM_BYTES.into()
+            {
+                self.warn_of_small_mtu(socket.remote, &error);
+            }
         }
     }
 
     fn send_reply(&mut self, request: Datagram<'_>, bytes: &[u8]) {
-        self.listener.send_transmit(&Transmit {
+        _ = self.listener.send_transmit(&Transmit {
             destination: request.source,
             ecn: None,
             contents: bytes,
@@ -160,7 +194,11 @@ impl Network for UdpNetwork {
         socket: Option<&UdpSocket>,
         mut deliver: impl FnMut(Datagram<'_>),
     ) -> bool {
-        let UdpSocket { socket, state, .. } = socket.unwrap_or(&self.listener);
+        let UdpSocket {
+            socket,
+            state,
+            remote,
+        } = socket.unwrap_or(&self.listener);
         let mut chunks = self.buffers.chunks_mut(READ_BUFFER_BYTES);
         let mut buffers: [_; READ_BUFFER_COUNT] =
             std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
@@ -168,7 +206,10 @@ impl Network for UdpNetwork {
         let count = match state.recv(socket.into(), &mut buffers, &mut metadata) {
             Ok(count) => count,
             // An ICMP error is unauthenticated and so ignored, but datagrams may wait behind it.
-            Err(error) => return error.kind() != io::ErrorKind::WouldBlock,
+            Err(error) => {
+                self.warn_of_small_mtu(*remote, &error);
+                return error.kind() != io::ErrorKind::WouldBlock;
+            }
         };
         let (wall_time, now) = (UNIX_EPOCH.elapsed().unwrap_or_default(), Instant::now());
         for (buffer, metadata) in buffers.iter().zip(&metadata[..count]) {
@@ -190,5 +231,24 @@ impl Network for UdpNetwork {
             }
         }
         count == READ_BUFFER_COUNT.min(quinn_udp::BATCH_SIZE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn peer_is_dialed_from_the_listening_address_unless_it_is_rerouted() {
+        let poll = mio::Poll::new().unwrap();
+        let (own_ip, peer) = (Ipv4Addr::new(127, 0, 0, 2), ReplicaId::FIRST);
+        let mut network = UdpNetwork::bind((own_ip, 0).into(), poll.registry()).unwrap();
+        let receiver = std::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        for expected in [own_ip, Ipv4Addr::LOCALHOST] {
+            let socket = network.dial_peer(peer, receiver.local_addr().unwrap());
+            network.send_datagrams(&socket.unwrap(), &[0], 1);
+            assert_eq!(receiver.recv_from(&mut [0]).unwrap().1.ip(), expected);
+            network.set_rerouted_peers(ReplicaMask::of(peer));
+        }
     }
 }

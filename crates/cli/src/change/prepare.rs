@@ -7,13 +7,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use vumara_authority::Parameters;
 use vumara_change::ReplicaChange;
-use vumara_config::{ClusterConfig, Visibility, read_toml, write_change_file};
+use vumara_config::{ClusterConfig, ReplicaAddresses, Visibility, read_toml, write_change_file};
 use vumara_layout::Layout;
 use vumara_protocol::{PublicKey, ReplicaId};
 
 use super::track::{Statements, prepare_difference};
 use crate::arguments::parse_replica;
-use crate::init::{derive_addresses, resolve_address};
+use crate::init::{check_reachability, derive_addresses, resolve_address};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("replica_fields").multiple(true).requires("replica"))]
@@ -51,7 +51,7 @@ pub struct Arguments {
     /// Its new address. It uses PORT for peers, +1 for devices, +2 for observers and +3 for HTTP
     #[arg(long, value_name = "HOST:PORT", value_parser = resolve_address, group = "replica_fields")]
     address: Option<SocketAddr>,
-    /// Serve its HTTP on the new address instead of on loopback
+    /// Serve its HTTP on the new address instead of on loopback [default: if it is exposed now]
     #[arg(long, requires = "address")]
     expose_http: bool,
     /// Its new implementation
@@ -77,6 +77,26 @@ fn override_parameters(current: Parameters, path: &Path) -> Result<Parameters> {
     fields
         .try_into()
         .with_context(|| path.display().to_string())
+}
+
+fn derive_moved_addresses(
+    config: &ClusterConfig,
+    replica: ReplicaId,
+    base: SocketAddr,
+    exposes_http: bool,
+) -> Result<ReplicaAddresses> {
+    let current = config.get_replica(replica).addresses;
+    // A cluster on loopback may move to other machines, one replica at a time.
+    if base.ip().is_loopback() {
+        let others = config.replicas.iter().filter(|it| it.index != replica);
+        check_reachability(&Vec::from_iter(
+            others.map(|it| it.addresses.peer).chain([base]),
+        ))?;
+    }
+    Ok(derive_addresses(
+        base,
+        exposes_http || !current.http.ip().is_loopback(),
+    ))
 }
 
 pub fn run(config: &ClusterConfig, arguments: Arguments) -> Result<()> {
@@ -113,11 +133,15 @@ pub fn run(config: &ClusterConfig, arguments: Arguments) -> Result<()> {
     if let Some(path) = &arguments.parameters {
         amendment.parameters = override_parameters(config.parameters, path)?;
     }
+    let addresses = (arguments.replica.zip(arguments.address)).map(|(replica, base)| {
+        derive_moved_addresses(config, replica, base, arguments.expose_http)
+    });
+    let addresses = addresses.transpose()?;
     amendment.replica = arguments.replica.map(|index| ReplicaChange {
         index,
         public_key: arguments.public_key,
         implementation: arguments.implementation,
-        addresses: (arguments.address).map(|base| derive_addresses(base, arguments.expose_http)),
+        addresses,
     });
     ensure!(
         change != unchanged,

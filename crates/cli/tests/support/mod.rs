@@ -67,7 +67,11 @@ pub fn assert_refused(output: &Output, expected_parts: &[&str]) {
 pub fn copy_directory(source: &Path, destination: &Path) {
     std::fs::create_dir_all(destination).unwrap();
     for entry in std::fs::read_dir(source).unwrap().map(Result::unwrap) {
-        std::fs::copy(entry.path(), destination.join(entry.file_name())).unwrap();
+        let path = destination.join(entry.file_name());
+        match entry.path().is_dir() {
+            true => copy_directory(&entry.path(), &path),
+            false => _ = std::fs::copy(entry.path(), path).unwrap(),
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
-/// Returns the files of a data directory in name order. It has no subdirectories of its own.
+/// Returns the files of a data directory in name order, without the archive.
 fn list_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
     let mut paths = Vec::new();
     for entry in fs::read_dir(directory)? {

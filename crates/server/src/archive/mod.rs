@@ -53,7 +53,7 @@ const DEFAULT_BASE_BYTES: u64 = 256 << 20;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ArchiveSettings {
-    /// By default the data directory's path with the extension `archive`.
+    /// By default `archive` in the data directory.
     pub directory: Option<PathBuf>,
     /// The disk budget. By default it holds more than an hour. 0 keeps nothing.
     pub max_mib: Option<u32>,

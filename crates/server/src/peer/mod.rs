@@ -76,8 +76,12 @@ impl PeerLinks {
             listen_address,
             ..
         } = endpoint;
-        let network = UdpNetwork::bind(listen_address, registry)
+        let mut network = UdpNetwork::bind(listen_address, registry)
             .with_context(|| format!("cannot listen on peer address {listen_address}"))?;
+        let is_rerouted = |peer: &ReplicaId| {
+            endpoint.dial_addresses[peer.index()] != cluster.get_replica(*peer).addresses.peer
+        };
+        network.set_rerouted_peers(ReplicaId::all().filter(is_rerouted).collect());
         let credentials = Credentials {
             replica: endpoint.replica,
             signing_seed: endpoint.signing_seed,

@@ -1,0 +1,214 @@
+//! `vumara backup` and `vumara restore`, and the addresses that `init` and a move accept.
+
+mod support;
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::Output;
+
+use support::{LocalCluster, assert_refused, copy_directory, run_vumara, wait_until};
+use vumara_launcher::Signal;
+
+fn run_line(directory: &Path, line: &str) -> Output {
+    run_vumara(directory, line.split(' '))
+}
+
+#[track_caller]
+fn expect_success(directory: &Path, line: &str) -> String {
+    let output = run_line(directory, line);
+    assert!(output.status.success(), "{line}: {output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn list_names(directory: &Path) -> Vec<String> {
+    let entries = fs::read_dir(directory).unwrap();
+    let mut names =
+        Vec::from_iter(entries.map(|it| it.unwrap().file_name().into_string().unwrap()));
+    names.sort();
+    names
+}
+
+fn apply_change(directory: &Path, options: &str) {
+    expect_success(
+        directory,
+        &format!("change prepare --cluster . --output a.change {options}"),
+    );
+    run_line(
+        directory,
+        "change confirm --cluster . a.change --dispatcher 0",
+    );
+    expect_success(
+        directory,
+        "change confirm --cluster . a.change --dispatcher 1",
+    );
+    fs::remove_file(directory.join("a.change")).unwrap();
+}
+
+#[test]
+fn a_restored_replica_has_no_old_votes_and_learns_later_changes() {
+    let mut cluster = LocalCluster::start();
+    let root = &cluster.directory.0.clone();
+    expect_success(root, "backup replica-6 --output saved");
+    copy_directory(&root.join("replica-6/data"), &root.join("old-data"));
+    cluster.grant_path();
+    apply_change(root, "--add-trains 1");
+    assert_refused(
+        &run_line(root, "restore saved --output other"),
+        &["replica=6 is still running"],
+    );
+    assert!(!root.join("other").exists());
+
+    cluster.stop_replica(6, Signal::KILL);
+    fs::remove_dir_all(root.join("replica-6")).unwrap();
+    copy_directory(&root.join("old-data"), &root.join("replica-6/data"));
+    let restore = "restore saved --output replica-6";
+    assert_refused(&run_line(root, restore), &["could vote twice"]);
+    fs::remove_dir_all(root.join("replica-6/data")).unwrap();
+    for _ in 0..2 {
+        assert!(expect_success(root, restore).contains("fetched 1 later changes"));
+    }
+    assert!(!root.join("replica-6/data").exists());
+    let mode = fs::metadata(root.join("replica-6/replica.key"))
+        .unwrap()
+        .permissions()
+        .mode();
+    assert_eq!(mode & 0o777, 0o600);
+
+    cluster.start_replicas([6]);
+    let address = cluster.config.replicas[6].addresses.http;
+    let mut stream = std::net::TcpStream::connect(address).unwrap();
+    let request = b"GET /metrics HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+    std::io::Write::write_all(&mut stream, request).unwrap();
+    let metrics = std::io::read_to_string(stream).unwrap();
+    assert!(
+        metrics.contains("\nvumara_history_loss_timestamp_seconds 1"),
+        "{metrics}"
+    );
+    (0..2).for_each(|index| _ = cluster.stop_replica(index, Signal::KILL));
+    cluster.assert_path_is_held();
+}
+
+#[test]
+fn a_backup_with_a_replaced_key_needs_the_new_one() {
+    let mut cluster = LocalCluster::start();
+    let root = &cluster.directory.0.clone();
+    expect_success(root, "backup replica-3 --output saved");
+    let text = expect_success(
+        root,
+        "keys renew-replica --cluster . --replica 3 --output new.key",
+    );
+    let public_key = text.split_once("public_key=").unwrap().1.trim();
+    apply_change(root, &format!("--replica 3 --public-key {public_key}"));
+    cluster.wait_for_exit(3);
+    fs::remove_dir_all(root.join("replica-3")).unwrap();
+    let restore = "restore saved --output replica-3";
+    assert_refused(&run_line(root, restore), &[public_key, "--key"]);
+    expect_success(root, &format!("{restore} --key new.key"));
+    cluster.start_replicas([3]);
+}
+
+#[test]
+fn the_log_of_a_running_observer_survives_its_loss_and_a_later_backup() {
+    let cluster = LocalCluster::start();
+    let root = &cluster.directory.0;
+    let observer = cluster.start_observer();
+    cluster.grant_path();
+    cluster.wait_for_audit_height(3);
+    expect_success(root, "backup . --output saved");
+    drop(observer);
+    wait_until("the log is deleted", || {
+        fs::remove_dir_all(root.join("audit")).is_ok()
+    });
+    expect_success(root, "backup . --output saved");
+    expect_success(root, "restore saved --output restored");
+    let names = list_names(&root.join("restored"));
+    for name in ["audit", "observer.key", "provisioning.key", "cluster.toml"] {
+        assert!(names.iter().any(|it| it == name), "{names:?}");
+    }
+    let is_foreign = |name: &String| name == "devices" || name.starts_with("recovery-");
+    assert!(!names.iter().any(is_foreign), "{names:?}");
+    let summary = expect_success(root, "audit verify --json --cluster restored");
+    let summary: serde_json::Value = serde_json::from_str(&summary).unwrap();
+    assert!(summary["last_batch"]["height"].as_u64() >= Some(3));
+}
+
+#[test]
+fn damaged_foreign_and_unconfirmed_backups_are_refused() {
+    let cluster = LocalCluster::create();
+    let root = &cluster.directory.0;
+    expect_success(root, "backup replica-0 --output saved");
+    for (line, expected) in [
+        (
+            "backup replica-1 --output saved",
+            "is a backup of replica=0",
+        ),
+        ("backup . --output saved", "is a backup of replica=0"),
+        (
+            "backup replica-0 --output replica-1",
+            "missing, empty or an earlier backup",
+        ),
+        (
+            "restore saved --output restored",
+            "replica_count=0 confirm epoch=0",
+        ),
+        (
+            "restore saved --output replica-1 --offline --keep-data",
+            "differs from the backup",
+        ),
+    ] {
+        assert_refused(&run_line(root, line), &[expected]);
+    }
+    fs::remove_file(root.join("replica-0/replica.key")).unwrap();
+    assert_refused(
+        &run_line(root, "backup replica-0 --output saved"),
+        &["replica.key"],
+    );
+    expect_success(
+        root,
+        "restore saved --output replica-0 --offline --keep-data",
+    );
+
+    let (restore, index_file) = (
+        "restore saved --output restored --offline",
+        root.join("saved/backup.toml"),
+    );
+    let index = fs::read_to_string(&index_file).unwrap();
+    fs::write(&index_file, index.replace("layout.bin", "../layout.bin")).unwrap();
+    assert_refused(&run_line(root, restore), &["without `..`"]);
+    fs::write(&index_file, index).unwrap();
+    let object = list_names(&root.join("saved/objects")).remove(0);
+    fs::write(root.join("saved/objects").join(object), "damaged").unwrap();
+    assert_refused(&run_line(root, restore), &["is damaged"]);
+    assert!(!root.join("restored").exists());
+    expect_success(root, "backup replica-0 --output saved");
+    expect_success(root, restore);
+}
+
+/// These commands open no connection.
+#[test]
+fn unreachable_addresses_are_refused_and_a_move_keeps_http_exposed() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    let others = Vec::from_iter((1..7).map(|index| format!("192.0.2.{index}:7400"))).join(",");
+    let init = |first: &str| {
+        format!("init --sensor-count 100 --expose-http --addresses {first}:7400,{others}")
+    };
+    assert_refused(
+        &run_line(root, &init("127.0.1.1")),
+        &["loopback address 127.0.1.1"],
+    );
+    for address in ["224.0.0.1", "255.255.255.255", "[fe80::1]"] {
+        assert_refused(&run_line(root, &init(address)), &["cannot dial"]);
+    }
+    expect_success(root, &init("192.0.2.7"));
+    let prepare = "change prepare --output move.change --replica 6 --address";
+    assert_refused(
+        &run_line(root, &format!("{prepare} 127.0.0.1:7400")),
+        &["loopback"],
+    );
+    expect_success(root, &format!("{prepare} 192.0.2.9:7400"));
+    let change = vumara_config::read_change_file(&root.join("move.change")).unwrap();
+    let addresses = change.amendment.replica.unwrap().addresses.unwrap();
+    assert_eq!(addresses.http.to_string(), "192.0.2.9:7403");
+}
