@@ -144,15 +144,15 @@ impl Summary {
             &[AreaStatus::NotAuthorized],
             Status::NotAuthorized,
             &|names| {
-                let subject = match action {
+                let advice = match action {
                     Action::Lift { .. } => {
-                        "the restriction's owner, or two of their own dispatchers,"
+                        "The owner, or two dispatchers there, must lift it.".to_owned()
                     }
-                    _ => "their own dispatchers",
+                    _ => format!(
+                        "The dispatchers there must run this command{id_option}, limited to their --area."
+                    ),
                 };
-                format!(
-                    "INCOMPLETE: no authority in {names}. There, {subject} must run this command{id_option}."
-                )
+                format!("INCOMPLETE: no authority in {names}. {advice}")
             },
         );
         add_line(
