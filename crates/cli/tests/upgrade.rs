@@ -6,12 +6,18 @@ mod support;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
-use std::process::Output;
+use std::process::{Command, Output, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
 
 use support::*;
-use vumara_launcher::Signal;
-use vumara_protocol::{REPLICA_COUNT, ReplicaId};
-use vumara_server::{ReplicaConfig, ReplicaStatus, fetch_status};
+use vumara_consensus::message::Message;
+use vumara_launcher::{ChildProcess, Signal};
+use vumara_protocol::{REPLICA_COUNT, ReplicaId, ReplicaMask};
+use vumara_server::{
+    Hooks, PeerContext, PeerInterceptor, ReplicaConfig, ReplicaStatus, fetch_status, run_replica,
+};
+use vumara_service::{Shutdown, ThreadGroup};
 
 const ALL: std::ops::Range<usize> = 0..REPLICA_COUNT;
 
@@ -90,14 +96,16 @@ fn stage_program(
         .to_owned()
 }
 
+/// Writes `next.change`, and returns its difference.
+fn prepare_change(cluster: &LocalCluster, options: &str) -> String {
+    _ = fs::remove_file(cluster.directory.0.join("next.change"));
+    let line = format!("change --cluster . prepare {options} --output next.change");
+    expect_status(cluster, &line, 0)
+}
+
 /// Prepares a change with `options`, and confirms it as both dispatchers.
 fn apply_change(cluster: &LocalCluster, options: &str) -> String {
-    _ = fs::remove_file(cluster.directory.0.join("next.change"));
-    let text = expect_status(
-        cluster,
-        &format!("change --cluster . prepare {options} --output next.change"),
-        0,
-    );
+    let text = prepare_change(cluster, options);
     expect_status(
         cluster,
         "change --cluster . confirm next.change --dispatcher 0",
@@ -172,6 +180,263 @@ fn replicas_and_an_observer_upgrade_twice_and_keep_grants_sessions_and_the_audit
     assert_eq!(
         count_starts(&cluster, "second", "replica --config"),
         2 * REPLICA_COUNT
+    );
+    cluster.assert_path_is_held();
+}
+
+#[test]
+fn an_unfit_program_gets_no_statement_and_no_change_can_name_it() {
+    let cluster = start_cluster();
+    let describe =
+        r#"[ "$2" = describe ] && echo '{"version":"9.0.0","state_versions":[99]}' && exit"#;
+    let fail = r#"[ "$2" = trial ] && echo cannot start >&2 && exit 3"#;
+    let mut digest = String::new();
+    for (index, prelude, expected) in [
+        (0, "exit 0", "no Vumara program"),
+        (1, describe, "state_versions=[99]"),
+        (2, fail, "cannot start"),
+    ] {
+        write_program(&cluster, "unfit", prelude);
+        let text = expect_status(&cluster, &format_stage_command(&cluster, index, "unfit"), 1);
+        assert!(text.contains(expected), "{text}");
+        digest = stage_program(&cluster, [index], "unfit");
+    }
+    // The trial reads the replica's files as a start would.
+    write_program(&cluster, "fit", "");
+    fs::write(cluster.get_replica_path(3, "replica.key"), "unreadable").unwrap();
+    let text = expect_status(&cluster, &format_stage_command(&cluster, 3, "fit"), 1);
+    assert!(text.contains("replica.key"), "{text}");
+
+    let prepare = format!("change --cluster . prepare --output next.change --release {digest}");
+    assert_refused(
+        &run_command(&cluster, &format!("{prepare} --excuse 0,1,2")),
+        &["at most 2"],
+    );
+    assert_refused(
+        &run_command(&cluster, &format!("{prepare} --add-trains 1")),
+        &["--add-trains"],
+    );
+    stage_program(&cluster, ALL, "unfit");
+    assert_refused(
+        &run_command(&cluster, &prepare),
+        &["replica=0", "replica=6", "--excuse"],
+    );
+}
+
+#[test]
+fn replicas_that_were_down_lack_the_program_or_have_an_empty_or_old_disk_follow_later() {
+    let mut cluster = start_cluster();
+    let (data, backup) = (
+        cluster.get_replica_path(4, "data"),
+        cluster.get_replica_path(4, "backup"),
+    );
+    for index in [4, 5, 6] {
+        cluster.stop_replica(index, Signal::KILL);
+    }
+    copy_directory(&data, &backup);
+    cluster.start_replicas([4]);
+    write_program(&cluster, "first", "");
+    let digest = stage_program(&cluster, 0..6, "first");
+    let text = apply_change(&cluster, &format!("--release {digest} --excuse 5,6"));
+    assert!(text.contains("! replica 5 is excused"), "{text}");
+    cluster.start_replicas([5]);
+    wait_for_upgrade(&cluster, 0..6, 1);
+
+    // Replica 6 also misses a new key, under which the second certificate is signed.
+    let text = expect_status(
+        &cluster,
+        "keys renew-replica --cluster . --replica 0 --output renewed.key",
+        0,
+    );
+    let is_key = |word: &&str| word.len() == 64;
+    let public_key = text.split_whitespace().find(is_key).unwrap();
+    apply_change(&cluster, &format!("--replica 0 --public-key {public_key}"));
+    cluster.wait_for_exit(0);
+    fs::rename(
+        cluster.directory.0.join("renewed.key"),
+        cluster.get_replica_path(0, "replica.key"),
+    )
+    .unwrap();
+    cluster.start_replicas([0]);
+    cluster.stop_replica(5, Signal::KILL);
+    write_program(&cluster, "second", "");
+    let digest = stage_program(&cluster, 0..6, "second");
+    apply_change(&cluster, &format!("--release {digest} --excuse 5,6"));
+
+    cluster.spawn_replica(6);
+    cluster.wait_for_status(6, "it names the missing program", |status| {
+        (status.upgrade.missing_program).is_some_and(|it| it.to_string() == digest)
+    });
+    expect_status(&cluster, &format_stage_command(&cluster, 6, "second"), 0);
+    fs::remove_dir_all(cluster.get_replica_path(5, "data")).unwrap();
+    cluster.spawn_replica(5);
+    wait_for_upgrade(&cluster, ALL, 3);
+    cluster.stop_replica(4, Signal::KILL);
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(&backup, &data).unwrap();
+    cluster.spawn_replica(4);
+    wait_for_upgrade(&cluster, [4], 3);
+    assert_eq!(
+        count_starts(&cluster, "second", "replica --config"),
+        REPLICA_COUNT
+    );
+
+    // All three are now needed.
+    cluster.stop_replica(1, Signal::KILL);
+    cluster.stop_replica(2, Signal::KILL);
+    cluster.assert_path_is_held();
+}
+
+/// Confirms the prepared upgrade, and returns once the replicas have scheduled it.
+fn schedule_upgrade(cluster: &LocalCluster) {
+    expect_status(
+        cluster,
+        "change --cluster . confirm next.change --dispatcher 0",
+        4,
+    );
+    let mut command = Command::new(BINARY);
+    (command
+        .current_dir(&cluster.directory.0)
+        .stdout(Stdio::null()))
+    .args("change --cluster . confirm next.change --dispatcher 1".split(' '));
+    let _console =
+        ChildProcess::spawn(command, &cluster.directory.0.join("console.log"), &[]).unwrap();
+    cluster.wait_for_status(0, "the upgrade is scheduled", |status| {
+        status.node.upgrade_tick.is_some() || status.upgrade.number > 0
+    });
+}
+
+#[test]
+fn all_replicas_crash_during_an_upgrade_to_a_program_that_fails_and_a_pin_restores_service() {
+    let mut cluster = start_cluster();
+    write_program(&cluster, "failing", r#"[ "$1" = replica ] && exit 9"#);
+    let digest = stage_program(&cluster, ALL, "failing");
+    prepare_change(&cluster, &format!("--release {digest}"));
+    schedule_upgrade(&cluster);
+    ALL.for_each(|index| cluster.kill_replica(index));
+    for _ in 0..2 {
+        ALL.for_each(|index| cluster.spawn_replica(index));
+        // Without the program's device port, one that has missed the certificate keeps waiting.
+        wait_until("5 replicas have executed the program", || {
+            ALL.filter(|&index| cluster.poll_exit_code(index) == Some(9))
+                .count()
+                >= 5
+        });
+        ALL.for_each(|index| cluster.kill_replica(index));
+    }
+    write_program(&cluster, "fallback", "");
+    for index in ALL {
+        let command = format_stage_command(&cluster, index, "fallback").replace("stage", "pin");
+        expect_status(&cluster, &command, 0);
+        cluster.spawn_replica(index);
+    }
+    cluster.assert_path_is_held();
+    let text = expect_status(&cluster, "change --cluster . sync", 0);
+    assert!(text.contains("Configuration 1 is in force"), "{text}");
+}
+
+/// Orders correctly, but sends its upgrade vote only to `recipients`, and no certificate.
+struct Liar {
+    recipients: Arc<AtomicU8>,
+}
+
+impl PeerInterceptor for Liar {
+    fn intercept_outgoing(
+        &mut self,
+        context: &mut PeerContext<'_>,
+        recipients: ReplicaMask,
+        message: Message,
+    ) {
+        let recipients = match message {
+            Message::UpgradeVote(_) => ReplicaMask(self.recipients.load(Ordering::Relaxed)),
+            Message::UpgradeCertificate(_) => return,
+            _ => recipients,
+        };
+        context.send_message(recipients, &message);
+    }
+
+    /// Without a certificate of its own, it keeps repeating its vote, and serves none to devices.
+    fn intercept_incoming(
+        &mut self,
+        context: &mut PeerContext<'_>,
+        sender: ReplicaId,
+        message: Message,
+    ) {
+        if !matches!(
+            message,
+            Message::UpgradeVote(_) | Message::UpgradeCertificate(_)
+        ) {
+            context.node.handle_message(context.now, sender, message);
+        }
+    }
+}
+
+/// Runs replicas 5 and 6 as [`Liar`]s in this process. They have no staged program.
+fn start_liars(cluster: &mut LocalCluster, recipients: &Arc<AtomicU8>) -> ThreadGroup {
+    let mut threads = ThreadGroup::new(Shutdown::default());
+    for index in [5, 6] {
+        cluster.kill_replica(index);
+        let (path, recipients) = (
+            cluster.get_replica_path(index, "replica.toml"),
+            recipients.clone(),
+        );
+        let run_liar = move |shutdown: &Shutdown| {
+            let hooks = Hooks {
+                peer_interceptor: Some(Box::new(Liar { recipients })),
+                ..Hooks::default()
+            };
+            run_replica(&path, hooks, shutdown.clone())
+        };
+        threads.spawn_thread("liar", run_liar).unwrap();
+    }
+    wait_for_upgrade(cluster, [5, 6], 0);
+    threads
+}
+
+#[test]
+fn two_liars_that_withhold_their_votes_prevent_no_upgrade() {
+    let mut cluster = start_cluster();
+    let _liars = start_liars(&mut cluster, &Arc::default());
+    write_program(&cluster, "next", "");
+    let digest = stage_program(&cluster, 0..5, "next");
+    apply_change(&cluster, &format!("--release {digest} --excuse 5,6"));
+    wait_for_upgrade(&cluster, 0..5, 1);
+    cluster.assert_path_is_held();
+}
+
+#[test]
+fn a_certificate_that_liars_give_to_one_replica_reaches_those_that_were_down_or_lack_the_state() {
+    let mut cluster = start_cluster();
+    let recipients = Arc::default();
+    let _liars = start_liars(&mut cluster, &recipients);
+    write_program(&cluster, "next", "");
+    let digest = stage_program(&cluster, 0..5, "next");
+    prepare_change(&cluster, &format!("--release {digest} --excuse 5,6"));
+    cluster.kill_replica(3);
+    cluster.kill_replica(4);
+    schedule_upgrade(&cluster);
+    for index in 0..3 {
+        cluster.wait_for_status(index, "it has synced the last state", |status| {
+            let node = &status.node;
+            node.upgrade_tick == Some(node.tick) && node.snapshot_height == node.final_height
+        });
+    }
+    // Replica 0 holds the votes of 1 and 2, which then miss its certificate.
+    cluster.wait_for_status(0, "it has waited for a second", |status| {
+        status.node.final_age_ms > 1_000
+    });
+    cluster.kill_replica(1);
+    cluster.kill_replica(2);
+    recipients.store(1, Ordering::Relaxed);
+    cluster.wait_for_status(0, "it runs the next release", |status| {
+        status.upgrade.number == 1
+    });
+    (1..5).for_each(|index| cluster.spawn_replica(index));
+    wait_for_upgrade(&cluster, 0..5, 1);
+    assert!(
+        [3, 4]
+            .iter()
+            .all(|&index| get_status(&cluster, index).node.transfer_count > 0)
     );
     cluster.assert_path_is_held();
 }

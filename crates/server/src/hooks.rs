@@ -26,7 +26,8 @@ pub struct Hooks {
     pub adjust_wall_clock: Option<Box<dyn Fn(u64) -> u64 + Send>>,
     /// Runs on the ordering thread.
     pub peer_interceptor: Option<Box<dyn PeerInterceptor>>,
-    /// Replaces the command that runs a staged program in place of this process.
+    /// Replaces the command that runs a staged program in place of this process. That keeps
+    /// its standard input, and so does not get the device listener.
     pub create_successor: Option<Box<CreateSuccessor>>,
     /// Called once per device thread.
     pub create_device_interceptor: Option<Box<dyn Fn() -> Box<dyn DeviceInterceptor> + Send>>,

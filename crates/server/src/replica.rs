@@ -59,9 +59,8 @@ pub fn run_replica(config_path: &Path, mut hooks: Hooks, shutdown: Shutdown) -> 
     let config = ReplicaConfig::load(config_path)?.resolve_paths(config_path);
     let file_system = (hooks.file_system).get_or_insert_with(|| Arc::new(OsFileSystem));
     let installation = open_installation(file_system.clone(), config_path, &config)?;
-    let create_successor =
-        (hooks.create_successor).get_or_insert_with(|| Box::new(create_successor));
-    installation.run_selected_program(create_successor, &shutdown)?;
+    let create_command = hooks.create_successor.as_deref();
+    installation.run_selected_program(create_command.unwrap_or(&create_successor), &shutdown)?;
     activate_epoch_key(&config)?;
     let keys = ReplicaKeys::load(&config.key_file)?;
     let cluster = load_cluster(&config, &keys, &shutdown)?;
@@ -252,7 +251,7 @@ fn start_threads(
     let upgrader = Upgrader {
         replica,
         installation,
-        create_successor: hooks.create_successor.expect("run_replica() sets it"),
+        create_successor: hooks.create_successor,
         channels,
         device_listener: device_listener.as_fd().try_clone_to_owned()?,
         report: report.clone(),

@@ -203,6 +203,19 @@ impl LocalCluster {
         self.wait_for_exit(index)
     }
 
+    /// Ends the replica's process, unless that has already ended.
+    pub fn kill_replica(&mut self, index: usize) {
+        self.processes[index]
+            .as_mut()
+            .unwrap()
+            .send_signal(Signal::KILL);
+        self.wait_for_exit(index);
+    }
+
+    pub fn poll_exit_code(&mut self, index: usize) -> Option<i32> {
+        self.processes[index].as_mut()?.poll_exit()?.code()
+    }
+
     pub fn wait_for_exit(&mut self, index: usize) -> ExitStatus {
         let mut process = self.processes[index].take().unwrap();
         wait_until("the replica exits", || process.poll_exit().is_some());

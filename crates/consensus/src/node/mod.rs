@@ -12,6 +12,8 @@ mod serving_tests;
 #[cfg(test)]
 mod signature_budget_tests;
 mod ticking;
+#[cfg(test)]
+mod upgrade_tests;
 mod upgrading;
 #[cfg(test)]
 mod vote_lifetime_tests;

@@ -15,4 +15,5 @@ mod sessions;
 mod snapshots;
 mod takeover;
 mod time;
+mod upgrade;
 mod vectors;

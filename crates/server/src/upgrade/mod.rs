@@ -6,7 +6,7 @@
 mod import;
 mod trial;
 
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
@@ -21,7 +21,7 @@ use vumara_execution::{SharedUpgradeReport, export_snapshot};
 use vumara_protocol::{REPLICA_COUNT, ReplicaId, UpgradeCertificate};
 use vumara_service::Shutdown;
 use vumara_service::upgrade::{
-    CreateSuccessor, Installation, Predecessor, UpgradeRecord, execute_program,
+    CreateSuccessor, Installation, Predecessor, UpgradeRecord, create_successor, execute_program,
     fetch_upgrade_report, report_missing_program,
 };
 use vumara_storage::{FileSystem, SnapshotStore};
@@ -96,7 +96,8 @@ pub(crate) fn create_channels() -> (NodeChannels, UpgraderChannels) {
 pub(crate) struct Upgrader {
     pub replica: ReplicaId,
     pub installation: Installation,
-    pub create_successor: Box<CreateSuccessor>,
+    /// See [`crate::Hooks::create_successor`].
+    pub create_successor: Option<Box<CreateSuccessor>>,
     pub channels: UpgraderChannels,
     /// The successor gets it as its standard input, so that no device is refused in between.
     pub device_listener: OwnedFd,
@@ -201,8 +202,11 @@ impl Upgrader {
         if shutdown.is_requested() {
             return Ok(());
         }
-        let mut command = (self.create_successor)(&program);
-        command.stdin(self.device_listener.as_fd().try_clone_to_owned()?);
+        let mut command = create_successor(&program);
+        match &self.create_successor {
+            Some(create_command) => command = create_command(&program),
+            None => _ = command.stdin(self.device_listener.try_clone()?),
+        }
         let predecessor = match export.is_admitted {
             true => Predecessor::Admitted,
             false => Predecessor::Unadmitted,

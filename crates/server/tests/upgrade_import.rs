@@ -1,0 +1,197 @@
+//! Loses power at every file operation of an upgrade.
+
+#[allow(dead_code, reason = "the tests of storage use the rest")]
+#[path = "../../storage/tests/support/mod.rs"]
+mod memory_disk;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Result;
+use memory_disk::MemoryFileSystem;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use vumara_consensus::LogRecord;
+use vumara_execution::STATE_VERSIONS;
+use vumara_protocol::{
+    Batch, BatchId, Digest, Release, SnapshotImage, UpgradeCertificate, UpgradeStatement,
+};
+use vumara_server::{import_pending_upgrade, read_data_directory, save_snapshot};
+use vumara_service::upgrade::{Installation, UpgradeRecord};
+use vumara_storage::{DataDirectory, Identity, LogOptions};
+
+const IDENTITY: Identity = Identity {
+    cluster_id: [7; 16],
+    epoch: 0,
+    replica_index: 3,
+};
+
+fn open_installation(disk: &MemoryFileSystem, identity: Identity) -> Installation {
+    let path = Path::new("data");
+    Installation::new(Arc::new(disk.clone()), path, path, identity)
+}
+
+fn import_upgrade(disk: &MemoryFileSystem) -> Result<bool> {
+    let (installation, path) = (open_installation(disk, IDENTITY), Path::new("data"));
+    Ok(import_pending_upgrade(&installation, Arc::new(disk.clone()), path, IDENTITY)?.is_some())
+}
+
+fn open_directory(disk: &MemoryFileSystem) -> DataDirectory {
+    DataDirectory::open(Arc::new(disk.clone()), Path::new("data"), IDENTITY).unwrap()
+}
+
+fn read_state(disk: &MemoryFileSystem) -> (Option<SnapshotImage>, Vec<LogRecord>) {
+    let stored = read_data_directory(&open_directory(disk)).unwrap();
+    (stored.snapshot, stored.log.unwrap().1)
+}
+
+fn create_batch(parent: BatchId) -> Arc<Batch> {
+    Arc::new(Batch::new(
+        parent,
+        parent.view + 64,
+        0,
+        Vec::new(),
+        Default::default(),
+    ))
+}
+
+fn create_record(batches: &[Arc<Batch>], image: &SnapshotImage) -> UpgradeRecord {
+    let release = Release {
+        program_digest: Digest([1; 32]),
+        version: "9.0.0".into(),
+        state_version: *STATE_VERSIONS.end(),
+    };
+    let statement = UpgradeStatement {
+        number: 1,
+        checkpoint: image.checkpoint,
+        release,
+    };
+    UpgradeRecord {
+        certificate: UpgradeCertificate {
+            statement,
+            signatures: Vec::new(),
+        },
+        is_history_lost: false,
+        snapshot: Some(image.bytes.clone()),
+        batches: batches
+            .iter()
+            .map(|it| borsh::to_vec(it).unwrap())
+            .collect(),
+    }
+}
+
+/// Returns a disk with the outgoing release's files, and the record that replaces them.
+fn create_disk() -> (
+    MemoryFileSystem,
+    UpgradeRecord,
+    [Arc<Batch>; 2],
+    SnapshotImage,
+) {
+    let first = create_batch(BatchId::default());
+    let batches = [first.clone(), create_batch(first.id())];
+    let image = SnapshotImage::new(batches[1].id(), vec![*STATE_VERSIONS.end(); 2_000]);
+    let (disk, options) = (MemoryFileSystem::default(), LogOptions::default());
+    let directory =
+        DataDirectory::initialize(Arc::new(disk.clone()), Path::new("data"), IDENTITY, options);
+    save_snapshot(&directory.unwrap().get_snapshot_store(), &image).unwrap();
+    (disk, create_record(&batches, &image), batches, image)
+}
+
+#[test]
+fn a_power_loss_leaves_the_outgoing_files_or_a_record_that_is_imported_exactly() {
+    let mut outcome_counts = [0; 2];
+    for operation_count in 0.. {
+        let (disk, record, batches, image) = create_disk();
+        let mut random = StdRng::seed_from_u64(operation_count.into());
+        disk.0.lock().remaining_operations = Some(operation_count);
+        let is_written = open_installation(&disk, IDENTITY)
+            .write_record(&record)
+            .is_ok();
+        let is_complete = is_written && import_upgrade(&disk).is_ok();
+        // The repetition is interrupted too.
+        for remaining_operations in [Some(operation_count / 2), None] {
+            disk.lose_power(&mut random);
+            disk.0.lock().remaining_operations = remaining_operations;
+            _ = import_upgrade(&disk);
+        }
+        let is_upgraded = import_upgrade(&disk).unwrap();
+        assert!(
+            is_upgraded || !is_written,
+            "operation_count={operation_count}"
+        );
+        let start = LogRecord::create_release_start(image.checkpoint.batch, false);
+        let records =
+            (batches.map(LogRecord::Batch).into_iter().chain([start])).filter(|_| is_upgraded);
+        assert_eq!(
+            read_state(&disk),
+            (Some(image), records.collect()),
+            "operation_count={operation_count}"
+        );
+        outcome_counts[usize::from(is_upgraded)] += 1;
+        if is_complete {
+            break;
+        }
+    }
+    assert!(
+        outcome_counts[0] >= 3 && outcome_counts[1] >= 20,
+        "{outcome_counts:?}"
+    );
+}
+
+#[test]
+fn a_complete_record_is_not_imported_again_and_binds_no_other_epoch() {
+    let (disk, record, ..) = create_disk();
+    open_installation(&disk, IDENTITY)
+        .write_record(&record)
+        .unwrap();
+    assert!(import_upgrade(&disk).unwrap());
+    let (mut log, _) = read_data_directory(&open_directory(&disk))
+        .unwrap()
+        .log
+        .unwrap();
+    log.append(
+        0,
+        &borsh::to_vec(&LogRecord::create_history_lost()).unwrap(),
+    );
+    log.sync().unwrap();
+    drop(log);
+    assert!(import_upgrade(&disk).unwrap());
+    assert_eq!(
+        read_state(&disk).1.last(),
+        Some(&LogRecord::create_history_lost())
+    );
+    let next_epoch = open_installation(
+        &disk,
+        Identity {
+            epoch: 1,
+            ..IDENTITY
+        },
+    );
+    assert_eq!(next_epoch.read_record().unwrap(), None);
+}
+
+#[test]
+fn files_of_an_unknown_format_are_replaced_but_an_unreadable_state_changes_nothing() {
+    let (disk, mut record, _, image) = create_disk();
+    record.snapshot = Some(vec![STATE_VERSIONS.end() + 1]);
+    open_installation(&disk, IDENTITY)
+        .write_record(&record)
+        .unwrap();
+    assert!(import_upgrade(&disk).is_err());
+    assert_eq!(read_state(&disk), (Some(image.clone()), Vec::new()));
+
+    let stored = &mut *disk.0.lock();
+    for (_, &index) in (stored.names.iter()).filter(|(path, _)| !path.ends_with("upgrade-pending"))
+    {
+        stored.inodes[index].visible = b"a later format".to_vec();
+    }
+    let disk = MemoryFileSystem(Arc::new(stored.clone().into()));
+    record.snapshot = Some(image.bytes.clone());
+    record.batches[0] = b"a later format".to_vec();
+    open_installation(&disk, IDENTITY)
+        .write_record(&record)
+        .unwrap();
+    assert!(import_upgrade(&disk).unwrap());
+    let (snapshot, records) = read_state(&disk);
+    assert_eq!((snapshot, records.len()), (Some(image), 2));
+}
