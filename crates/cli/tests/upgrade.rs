@@ -248,8 +248,7 @@ fn replicas_that_were_down_lack_the_program_or_have_an_empty_or_old_disk_follow_
         "keys renew-replica --cluster . --replica 0 --output renewed.key",
         0,
     );
-    let is_key = |word: &&str| word.len() == 64;
-    let public_key = text.split_whitespace().find(is_key).unwrap();
+    let (_, public_key) = text.trim().split_once("public_key=").unwrap();
     apply_change(&cluster, &format!("--replica 0 --public-key {public_key}"));
     cluster.wait_for_exit(0);
     fs::rename(
@@ -278,7 +277,7 @@ fn replicas_that_were_down_lack_the_program_or_have_an_empty_or_old_disk_follow_
     wait_for_upgrade(&cluster, [4], 3);
     assert_eq!(
         count_starts(&cluster, "second", "replica --config"),
-        REPLICA_COUNT
+        REPLICA_COUNT + 1
     );
 
     // All three are now needed.
@@ -408,7 +407,7 @@ fn two_liars_that_withhold_their_votes_prevent_no_upgrade() {
 fn a_certificate_that_liars_give_to_one_replica_reaches_those_that_were_down_or_lack_the_state() {
     let mut cluster = start_cluster();
     let recipients = Arc::default();
-    let _liars = start_liars(&mut cluster, &recipients);
+    let liars = start_liars(&mut cluster, &recipients);
     write_program(&cluster, "next", "");
     let digest = stage_program(&cluster, 0..5, "next");
     prepare_change(&cluster, &format!("--release {digest} --excuse 5,6"));
@@ -418,7 +417,7 @@ fn a_certificate_that_liars_give_to_one_replica_reaches_those_that_were_down_or_
     for index in 0..3 {
         cluster.wait_for_status(index, "it has synced the last state", |status| {
             let node = &status.node;
-            node.upgrade_tick == Some(node.tick) && node.snapshot_height == node.final_height
+            node.upgrade_tick == Some(node.tick) && node.stable_height == node.final_height
         });
     }
     // Replica 0 holds the votes of 1 and 2, which then miss its certificate.
@@ -431,7 +430,12 @@ fn a_certificate_that_liars_give_to_one_replica_reaches_those_that_were_down_or_
     cluster.wait_for_status(0, "it runs the next release", |status| {
         status.upgrade.number == 1
     });
-    (1..5).for_each(|index| cluster.spawn_replica(index));
+    drop(liars);
+    // The last two find nobody in the outgoing release from whom they could catch up.
+    for index in 1..5 {
+        cluster.spawn_replica(index);
+        cluster.wait_for_status(index, "it follows", |status| status.upgrade.number == 1);
+    }
     wait_for_upgrade(&cluster, 0..5, 1);
     assert!(
         [3, 4]

@@ -11,6 +11,8 @@ use crate::{FileSystem, Identity, StorageError};
 
 pub(crate) const PENDING_NAME: &str = "upgrade-pending";
 const COMPLETE_NAME: &str = "upgrade";
+/// The last imported record. It is never read, and keeps the state in case a conversion is defective.
+const SOURCE_NAME: &str = "upgrade-source";
 const ENVELOPE_VERSION: u32 = 1;
 
 /// The content of an [`UpgradeFile`].
@@ -49,19 +51,22 @@ impl UpgradeFile {
     }
 
     /// Atomically and durably writes a pending record.
-    pub fn write_record(&self, bytes: &[u8]) -> Result<(), StorageError> {
-        (self.0).write_versioned_envelope(
-            PENDING_NAME,
-            self.derive_seed(),
-            ENVELOPE_VERSION,
-            &[bytes],
-        )
+    pub fn write_pending_record(&self, bytes: &[u8]) -> Result<(), StorageError> {
+        self.write_file(PENDING_NAME, bytes)
     }
 
-    /// Durably marks the pending record as complete.
-    pub fn complete_record(&self) -> Result<(), StorageError> {
-        self.0.rename_file(PENDING_NAME, COMPLETE_NAME)?;
-        self.0.sync_names()
+    /// Durably writes a complete record, which replaces a pending one.
+    pub fn write_complete_record(&self, bytes: &[u8]) -> Result<(), StorageError> {
+        self.write_file(COMPLETE_NAME, bytes)?;
+        if self.0.list_names()?.iter().any(|name| name == PENDING_NAME) {
+            self.0.rename_file(PENDING_NAME, SOURCE_NAME)?;
+            self.0.sync_names()?;
+        }
+        Ok(())
+    }
+
+    fn write_file(&self, name: &str, bytes: &[u8]) -> Result<(), StorageError> {
+        (self.0).write_versioned_envelope(name, self.derive_seed(), ENVELOPE_VERSION, &[bytes])
     }
 
     fn derive_seed(&self) -> u64 {

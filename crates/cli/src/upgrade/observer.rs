@@ -10,8 +10,8 @@ use vumara_change::KeySchedule;
 use vumara_config::ClusterConfig;
 use vumara_protocol::{Digest, ReplicaId, UpgradeCertificate};
 use vumara_service::upgrade::{
-    Installation, Predecessor, UpgradeRecord, compute_running_digest, create_successor,
-    execute_program, fetch_upgrade_report, report_missing_program,
+    Installation, Predecessor, compute_running_digest, create_successor, execute_program,
+    fetch_upgrade_report, report_missing_program,
 };
 use vumara_service::{Shutdown, fetch_links_from};
 use vumara_storage::{Identity, OsFileSystem};
@@ -129,13 +129,7 @@ impl UpgradeFollower {
             return Ok(None);
         }
         tracing::info!(version = release.version, program_digest = %digest, "following an upgrade");
-        self.installation.write_record(&UpgradeRecord {
-            certificate: certificate.clone(),
-            is_history_lost: false,
-            snapshot: None,
-            batches: Vec::new(),
-        })?;
-        self.installation.file.complete_record()?;
+        self.installation.complete_upgrade(&certificate)?;
         self.recorded = Some(certificate);
         Ok(program.filter(|_| digest != running_digest))
     }

@@ -229,9 +229,17 @@ impl LocalCluster {
         is_done: impl Fn(&ReplicaStatus) -> bool,
     ) {
         let address = self.config.replicas[index].addresses.http;
-        wait_until(&format!("replica={index}: {description}"), || {
-            fetch_status(address, TIMEOUT).is_ok_and(|status| is_done(&status))
-        });
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            match fetch_status(address, TIMEOUT) {
+                Ok(status) if is_done(&status) => return,
+                result => assert!(
+                    Instant::now() < deadline,
+                    "timeout waiting until replica={index}: {description}: {result:?}"
+                ),
+            }
+            std::thread::sleep(Duration::from_millis(20));
+        }
     }
 
     pub fn create_service_config(&self) -> ServiceConfig {

@@ -66,7 +66,7 @@ pub fn import_pending_upgrade(
     }
     let encoded_records: Vec<_> = encoded_records.iter().map(Vec::as_slice).collect();
     directory.create_log(LogOptions::default(), last_batch.view, &encoded_records)?;
-    installation.file.complete_record()?;
+    installation.complete_upgrade(&record.certificate)?;
     tracing::info!(
         configuration_number = record.certificate.statement.number,
         height = last_batch.height,

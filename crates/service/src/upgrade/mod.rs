@@ -93,7 +93,7 @@ pub struct Installation {
     /// The staged programs.
     pub programs: ProgramStore,
     /// Holds an [`UpgradeRecord`].
-    pub file: UpgradeFile,
+    file: UpgradeFile,
     epoch: u32,
 }
 
@@ -122,9 +122,20 @@ impl Installation {
         Ok(Some((record, stored.is_pending)))
     }
 
-    /// Durably writes `record`. Every later start then runs its program.
+    /// Durably records that the other files belong to the release that `certificate` has started.
+    pub fn complete_upgrade(&self, certificate: &UpgradeCertificate) -> Result<()> {
+        let record = UpgradeRecord {
+            certificate: certificate.clone(),
+            is_history_lost: false,
+            snapshot: None,
+            batches: Vec::new(),
+        };
+        Ok(self.file.write_complete_record(&borsh::to_vec(&record)?)?)
+    }
+
+    /// Durably writes `record` as pending. Every later start then runs its program.
     pub fn write_record(&self, record: &UpgradeRecord) -> Result<()> {
-        Ok(self.file.write_record(&borsh::to_vec(record)?)?)
+        Ok(self.file.write_pending_record(&borsh::to_vec(record)?)?)
     }
 
     /// Makes every start until the next upgrade or recovery run the staged program `digest`.
