@@ -21,7 +21,7 @@ def test_damaged_or_unusable_link_directory_is_refused(tmp_path):
 
 
 def test_failed_write_is_logged_and_repeated(tmp_path, caplog):
-    directory, writer, deadline = tmp_path / "links", LinkWriter(), time.monotonic() + 60
+    directory, writer, deadline = tmp_path / "links", LinkWriter(CLUSTER), time.monotonic() + 60
     directory.touch()
     cluster = dataclasses.replace(CLUSTER, link_directory=directory, configuration_number=1)
     writer.save_link(cluster, b"link", 0)

@@ -12,6 +12,7 @@ from .errors import (
     EncodingError,
     KeysRevokedError,
     LayoutMismatchError,
+    RecoveredError,
     VumaraError,
 )
 from .network import Network, load_network, load_network_keys
@@ -38,6 +39,7 @@ __all__ = [
     "NetworkBlock",
     "NetworkDispatcher",
     "NetworkTrain",
+    "RecoveredError",
     "Sensor",
     "SensorState",
     "Train",

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from .config import DeviceKeys
+from .config import Cluster, DeviceKeys
 from .device import DeviceContext, PendingInput
 from .movement import BorderRequest, Enter, Refused, Request
 from .permission import Lease
@@ -22,6 +22,8 @@ class AreaTrain(BaseTrain):
         super().__init__(context, keys)
         self.handle_reply: Callable[[bool], None] = lambda _: None
         """Called after each certified reply, with whether that answers a request."""
+        self.handle_recovery: Callable[[], None] = lambda: None
+        """Called when the area has begun an epoch."""
         self.held_links: set[int] = set()
         """Those of the newest reply that no border request has omitted since."""
         self.first_reply_ms: int | None = None
@@ -62,6 +64,11 @@ class AreaTrain(BaseTrain):
             self.held_links &= {segment // 2 for segment in request.path}
         if self._unanswered_since_ms is None:
             self._unanswered_since_ms = self._clock()
+
+    def begin_epoch(self, cluster: Cluster) -> None:
+        """Open a session in the epoch of `cluster`, and tell the planner."""
+        super().begin_epoch(cluster)
+        self.handle_recovery()
 
     def _convert_registration(self, path: tuple[int, ...]) -> Request:
         return Enter(path, 0)

@@ -10,6 +10,7 @@ from .borsh import U8, U16, U32, U64, Record, decode_value, encode_value
 from .config import REPLICA_COUNT, Cluster, ReplacedKey, Replica, load_initial_cluster
 from .crypto import compute_hash, verify_cofactored_signature
 from .errors import ConfigError, EncodingError
+from .statement_files import try_load_stored_statements
 from .voter import QUORUM_SIZE
 from .wire import MAX_LINK_SIZE, Proof
 
@@ -124,7 +125,10 @@ def follow_link(cluster: Cluster, encoding: bytes) -> Cluster:
     if not is_named and (signer_count := _count_signers(cluster, signed)) < QUORUM_SIZE:
         raise EncodingError(f"link number={number} has signer_count={signer_count}")
     replicas, replaced_keys = list(cluster.replicas), cluster.replaced_keys
+    moved_replicas = cluster.moved_replicas
     if change := link.replica:
+        if change.addresses is not None:
+            moved_replicas |= {change.index}
         if change.public_key is not None:
             old_key = replicas[change.index].public_key
             replaced_keys += (ReplacedKey(change.index, old_key, signed.contents.height),)
@@ -142,12 +146,16 @@ def follow_link(cluster: Cluster, encoding: bytes) -> Cluster:
         layout_digest=link.layout_digest.to_bytes(32, "little"),
         replicas=tuple(replicas),
         replaced_keys=replaced_keys,
+        moved_replicas=moved_replicas,
     )
 
 
 def load_cluster(path: str | os.PathLike[str]) -> Cluster:
-    """Read a `cluster.toml` file, or the one in the directory `path`, and the changes beside it."""
-    cluster = load_initial_cluster(path)
+    """Read a `cluster.toml` file, or the one in the directory `path`, and the changes beside it.
+
+    The epoch is that of the newest manifest in the link directory, if there is one.
+    """
+    cluster = try_load_stored_statements(load_initial_cluster(path))
     file = Path(path, "changes.bin") if Path(path).is_dir() else Path(path).with_name("changes.bin")
     try:
         data = file.read_bytes() if file.exists() else CHANGES_PREAMBLE
@@ -160,6 +168,8 @@ def load_cluster(path: str | os.PathLike[str]) -> Cluster:
             strings.append(data[start:offset])
         # Links alternate with the layouts' differences.
         for encoding in strings[::2]:
+            if _needs_later_epoch(cluster, encoding):
+                break
             cluster = follow_link(cluster, encoding)
     except _LostLinkError:
         # The file is from before a recovery. Replicas send this epoch's later links.
@@ -167,6 +177,15 @@ def load_cluster(path: str | os.PathLike[str]) -> Cluster:
     except (OSError, EncodingError) as error:
         raise ConfigError(f"{file}: {error}") from None
     return cluster
+
+
+def _needs_later_epoch(cluster: Cluster, encoding: bytes) -> bool:
+    """Return whether only a manifest that the client may yet adopt could make the link valid."""
+    if cluster.recovery_keys is None:
+        return False
+    signed: _SignedLink = decode_value(_SignedLink, encoding)
+    is_named = cluster.configuration_number < len(cluster.inherited_links or ())
+    return signed.epoch > cluster.epoch or not (signed.proofs or is_named)
 
 
 def _count_signers(cluster: Cluster, signed: _SignedLink) -> int:

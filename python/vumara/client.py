@@ -1,6 +1,8 @@
 """Connects any number of devices to the 7 replicas, on the caller's thread."""
 
 import contextlib
+import dataclasses
+import logging
 import os
 import selectors
 import sys
@@ -15,14 +17,15 @@ from .connection import Connection
 from .device import Clock, Device, DeviceContext, PendingInput
 from .dispatcher import Dispatcher, may_lack_reports
 from .errors import ConfigError
-from .flow import RoundTrips, compute_backoff_ms, compute_report_share, find_third_highest
+from .flow import Copies, RoundTrips, compute_backoff_ms, compute_report_share, find_third_highest
 from .heights import CertifiedHeights
 from .keys import parse_key_response, unwrap_key
 from .link_store import LinkWriter, load_stored_links
 from .sensor import Sensor
+from .statements import follow_statement
 from .train import Train
 from .voter import QUORUM_SIZE
-from .wire import FrameType, parse_notification
+from .wire import FrameType, Input, InputKind, parse_notification
 
 MAX_POLL_TIMEOUT_S = 0.02
 # Fewer timeouts in a row delay no unchanged report, since a delay makes shorter waits time out.
@@ -67,7 +70,7 @@ class Client:
     ) -> None:
         """Clients that share a `selector`, which the caller closes, use `poll_clients`."""
         self.cluster = cluster = load_stored_links(cluster)
-        self._link_writer = LinkWriter()
+        self._link_writer = LinkWriter(cluster)
         self._keys = keys
         self._clock = clock
         self._heights = CertifiedHeights(cluster)
@@ -107,10 +110,18 @@ class Client:
         for connection in self._connections:
             connection.close()
 
+    @property
+    def is_epoch_stored(self) -> bool:
+        """Whether sensors may report: the cluster file or a stored manifest has the epoch."""
+        return self._link_writer.stored_epoch == self.cluster.epoch
+
     def describe_connections(self) -> str:
         """Return the number of connected replicas, and each one's last error."""
         ready_count = sum(connection.is_ready for connection in self._connections)
-        return f"{ready_count} replicas connected" + "".join(
+        summary = f"{ready_count} replicas connected"
+        if not self.is_epoch_stored:
+            summary += f"; sensors wait until the manifest of epoch={self.cluster.epoch} is stored"
+        return summary + "".join(
             f"; replica {connection.replica}: {error}"
             for connection in self._connections
             if (error := connection.last_error or connection.describe_missing_key())
@@ -234,7 +245,7 @@ class Client:
                 if each and awaited:
                     copies = awaited.copies if each is awaited.input else {}
                     for connection in connections:
-                        connection.queue_input(each, device.keys, copies, now_ms)
+                        self._queue_input(connection, each, device, copies, now_ms)
             if awaited and awaited.last_sent_ms is not None:
                 unanswered.append((device, awaited))
         if unanswered and receipts:
@@ -242,6 +253,13 @@ class Client:
         unanswered_ms = min((_get_due_ms(awaited) for _, awaited in unanswered), default=None)
         for connection in connections:
             connection.write_output(now_ms, unanswered_ms)
+
+    def _queue_input(
+        self, connection: Connection, sent: Input, device: Device, copies: Copies, now_ms: int
+    ) -> None:
+        """A report waits for a resend while a restart could return its sensor to another epoch."""
+        if sent.kind is not InputKind.REPORT or self.is_epoch_stored:
+            connection.queue_input(sent, device.keys, copies, now_ms)
 
     def _resend_lost_inputs(
         self, unanswered: list[tuple[Device, PendingInput]], now_ms: int
@@ -256,7 +274,7 @@ class Client:
                 awaited.resend_count += 1
                 for connection in self._connections:
                     if not connection.is_copy_queued(awaited.copies):
-                        connection.queue_input(awaited.input, device.keys, awaited.copies, now_ms)
+                        self._queue_input(connection, awaited.input, device, awaited.copies, now_ms)
 
     def _compute_horizon_ms(self, is_unchanged: bool) -> int | None:
         horizons_ms = (each.compute_horizon_ms(is_unchanged) for each in self._connections)
@@ -314,6 +332,23 @@ class Client:
             for connection in self._connections:
                 connection.follow_cluster(self.cluster, self._clock())
 
+    def _handle_statement(self, encoding: bytes) -> None:
+        """Adopt the next recovery keys or a later epoch, whose inherited links are sent again."""
+        old, new = self.cluster, follow_statement(self.cluster, encoding)
+        if new is old:
+            return
+        if new.epoch != old.epoch:
+            new = dataclasses.replace(new, previous=old)
+            logging.getLogger("vumara").warning("a recovery has begun epoch=%d", new.epoch)
+            self._heights.begin_epoch(new)
+        self.cluster = new
+        self._link_writer.save_statement(new, self._clock())
+        for connection in self._connections:
+            connection.follow_statement(new)
+        if new.epoch != old.epoch:
+            for device in self._devices.values():
+                device.begin_epoch(new)
+
     def _handle_key_response(self, connection: Connection, body: bytes) -> None:
         secret_id, entries = parse_key_response(self.cluster, connection.replica, body)
         for entry in entries:
@@ -333,7 +368,7 @@ class Client:
         """Give `connection` the unanswered input of `device`, unless it has a copy."""
         awaited = device.awaited_input
         if awaited and awaited.last_sent_ms is not None and not connection.has_copy(awaited.copies):
-            connection.queue_input(awaited.input, device.keys, awaited.copies, self._clock())
+            self._queue_input(connection, awaited.input, device, awaited.copies, self._clock())
 
     def _handle_frame(self, connection: Connection, frame_type: int, body: bytes) -> None:
         if frame_type == FrameType.HELLO:
@@ -343,6 +378,8 @@ class Client:
             self._handle_key_response(connection, body)
         elif frame_type == FrameType.LINK:
             self._handle_link(connection, int.from_bytes(body[:4], "little"), body[4:])
+        elif frame_type == FrameType.RECOVERY_PART:
+            self._handle_statement(body)
         elif frame_type == FrameType.NOTIFICATION:
             height, is_urgent, devices = parse_notification(body)
             if self._admit_vote(connection):

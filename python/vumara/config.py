@@ -7,7 +7,7 @@ import os
 import re
 import tomllib
 from collections.abc import Collection, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +17,7 @@ from .errors import ConfigError
 from .rules_digest import DEFAULT_PARAMETERS, ROSTER_FIELDS, check_parameters, compute_rules_digest
 
 REPLICA_COUNT = 7
+RECOVERY_KEY_COUNT = 3
 FORMAT_VERSION = 1
 LAYOUT_MAGIC = b"VUMARALY"
 CLUSTER_FIELDS = (
@@ -30,6 +31,8 @@ CLUSTER_FIELDS = (
     "genesis",
     "inheritance",
     "guest_dispatchers",
+    "moved_replicas",
+    "recovery_keys",
     "replicas",
 )
 
@@ -49,6 +52,18 @@ class ReplacedKey:
     replica: int
     public_key: bytes
     last_height: int
+
+
+@dataclass(frozen=True)
+class RecoveryKeys:
+    """The public keys of which 2 sign the manifest of a later epoch."""
+
+    key_set: int
+    public_keys: tuple[bytes, ...]
+
+    def __post_init__(self) -> None:
+        if not len(self.public_keys) == len(set(self.public_keys)) == RECOVERY_KEY_COUNT:
+            raise ValueError(f"recovery_keys must have {RECOVERY_KEY_COUNT} distinct public_keys")
 
 
 @dataclass(frozen=True)
@@ -79,7 +94,18 @@ class Cluster:
     replaced_keys: tuple[ReplacedKey, ...] = ()
     """The keys that changes have replaced, from the oldest."""
     link_directory: Path | None = None
-    """Where a client stores verified links. Without one, a restart trusts replaced keys again."""
+    """Where a client stores verified links and manifests. Without one, a restart trusts replaced
+    keys again, and sensors do not report in a later epoch."""
+    recovery_keys: RecoveryKeys | None = None
+    """Without them, a client adopts no later epoch."""
+    moved_replicas: frozenset[int] = frozenset()
+    """The replicas whose address a recovery or a change has set."""
+    kept_heights: tuple[tuple[int, int], ...] = ()
+    """Each earlier epoch that this one continues, and its last height that a recovery kept."""
+    statements: tuple[bytes, ...] = field(default=(), repr=False)
+    """The signed statements that lead here from the cluster file."""
+    previous: "Cluster | None" = field(default=None, repr=False, compare=False)
+    """The last configuration of the epoch that a running client has left for this one."""
 
     def get_counts(self) -> tuple[int, int, int]:
         """Return the numbers of sensors, trains and dispatchers."""
@@ -126,36 +152,57 @@ def load_initial_cluster(path: str | os.PathLike[str]) -> Cluster:
     """Read a `cluster.toml` file, or the one in the directory `path`, without any change."""
     file = Path(path, "cluster.toml") if Path(path).is_dir() else Path(path)
     with locate_errors(str(file)):
-        table = tomllib.loads(read_text(file))
-        check_format_version(table)
-        check_fields(table, CLUSTER_FIELDS)
-        roster, parameters = _parse_rules(table)
-        replicas = tuple(_parse_replica(*entry) for entry in enumerate(table["replicas"]))
-        # With a repeated key, one signer would count as several votes.
-        key_count = len({replica.public_key for replica in replicas})
-        if len(replicas) != REPLICA_COUNT or key_count != REPLICA_COUNT:
-            raise ValueError(
-                f"replicas has {len(replicas)} entries with {key_count} distinct public keys,"
-                f" expected {REPLICA_COUNT}"
-            )
-        return Cluster(
-            cluster_id=parse_hex("cluster_id", table["cluster_id"], 16),
-            epoch=_get_integer(table, "epoch"),
-            sensor_count=roster["sensor_count"],
-            train_count=roster["train_count"],
-            dispatcher_count=roster["dispatcher_count"],
-            report_interval_ms=parameters["report_interval_ms"],
-            report_max_age_ms=parameters["report_max_age_ms"],
-            permission_lifetime_ms=parameters["permission_lifetime_ms"],
-            replicas=replicas,
-            layout_digest=parse_hex("layout_digest", table["layout_digest"], 32),
-            layout_file=file.absolute().with_name("layout.bin"),
-            link_directory=Path(
-                os.environ.get("VUMARA_LINK_DIRECTORY") or file.with_name("links")
-            ).absolute(),
-            genesis_height=_get_integer(table["genesis"]["batch"], "height", 2**64 - 1),
-            inherited_links=_parse_inherited_links(table.get("inheritance")),
+        cluster = parse_cluster(read_text(file))
+    link_directory = os.environ.get("VUMARA_LINK_DIRECTORY") or file.with_name("links")
+    return replace(
+        cluster,
+        layout_file=file.absolute().with_name("layout.bin"),
+        link_directory=Path(link_directory).absolute(),
+    )
+
+
+def parse_cluster(text: str) -> Cluster:
+    """Parse a cluster file. Call this within `locate_errors`."""
+    table = tomllib.loads(text)
+    check_format_version(table)
+    check_fields(table, CLUSTER_FIELDS)
+    roster, parameters = _parse_rules(table)
+    replicas = tuple(_parse_replica(*entry) for entry in enumerate(table["replicas"]))
+    # With a repeated key, one signer would count as several votes.
+    key_count = len({replica.public_key for replica in replicas})
+    if len(replicas) != REPLICA_COUNT or key_count != REPLICA_COUNT:
+        raise ValueError(
+            f"replicas has {len(replicas)} entries with {key_count} distinct public keys,"
+            f" expected {REPLICA_COUNT}"
         )
+    return Cluster(
+        cluster_id=parse_hex("cluster_id", table["cluster_id"], 16),
+        epoch=_get_integer(table, "epoch"),
+        sensor_count=roster["sensor_count"],
+        train_count=roster["train_count"],
+        dispatcher_count=roster["dispatcher_count"],
+        report_interval_ms=parameters["report_interval_ms"],
+        report_max_age_ms=parameters["report_max_age_ms"],
+        permission_lifetime_ms=parameters["permission_lifetime_ms"],
+        replicas=replicas,
+        layout_digest=parse_hex("layout_digest", table["layout_digest"], 32),
+        genesis_height=_get_integer(table["genesis"]["batch"], "height", 2**64 - 1),
+        inherited_links=_parse_inherited_links(table.get("inheritance")),
+        recovery_keys=_parse_recovery_keys(table.get("recovery_keys")),
+        moved_replicas=frozenset(table.get("moved_replicas", [])),
+        kept_heights=tuple(
+            (_get_integer(ancestor, "epoch"), _get_integer(ancestor, "height", 2**64 - 1))
+            for ancestor in table.get("inheritance", {}).get("ancestors", [])
+        ),
+    )
+
+
+def _parse_recovery_keys(table: Any) -> RecoveryKeys | None:
+    if table is None:
+        return None
+    check_fields(table, ("key_set", "public_keys"))
+    public_keys = tuple(parse_hex("public_keys", key, 32) for key in table["public_keys"])
+    return RecoveryKeys(_get_integer(table, "key_set"), public_keys)
 
 
 def _parse_inherited_links(table: Any) -> tuple[bytes, ...] | None:

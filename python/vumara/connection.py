@@ -26,6 +26,7 @@ from .flow import (
 )
 from .keys import encode_key_requests, may_have_new_secret
 from .seals import SealVerifier
+from .statements import add_part, encode_recovery_request
 from .wire import (
     RECEIPT_REQUEST,
     SUBSCRIBE_FRAME,
@@ -33,6 +34,7 @@ from .wire import (
     Input,
     InputKind,
     encode_frame,
+    find_later_epoch,
     parse_hello,
     parse_receipt,
     pop_frame,
@@ -83,6 +85,10 @@ class _Stream:
     silent_since_ms: int | None
     """Present while a receipt or the rest of the Hello is awaited."""
     challenge: bytes | None = None
+    announced_epoch: int | None = None
+    """Present instead of `challenge` if the Hello has a later epoch."""
+    statement: bytearray = field(default_factory=bytearray)
+    """The parts that have arrived of the next statement."""
     is_suspected: bool = False
     requested_number: int = 0
     """The first link of the last request for links."""
@@ -132,7 +138,10 @@ class Connection:
         handle_loss: Callable[[int], None],
         round_trips: RoundTrips,
     ) -> None:
-        """`handle_frame` also gets an empty Hello when the replica has missed earlier inputs."""
+        """`handle_frame` also gets an empty Hello when the replica has missed earlier inputs.
+
+        For a RecoveryPart it gets the whole statement.
+        """
         self.replica = replica
         self.last_error: str | None = None
         self._ready_since_ms = 0
@@ -278,6 +287,20 @@ class Connection:
             else:
                 self.close()
 
+    def follow_statement(self, cluster: Cluster) -> None:
+        """Ask for the statement after `cluster`, on a new connection if that begins an epoch."""
+        stream, is_new_epoch = self._stream, cluster.epoch != self._cluster.epoch
+        self._cluster = cluster
+        if is_new_epoch:
+            self._may_have_new_secret = may_have_new_secret(cluster, self.replica)
+            self._confirmed_keys, self._device_without_key = {}, None
+        if stream and (stream.announced_epoch or 0) > cluster.epoch:
+            stream.output += encode_recovery_request(cluster)
+        elif is_new_epoch:
+            self.close()
+        elif stream and stream.challenge:
+            stream.output += encode_recovery_request(cluster)
+
     def expire_votes(self, now_ms: int) -> bool:
         """Discard the replica's votes unless a seal is recent, and return whether they count."""
         seals = self._stream.seals if self._stream else None
@@ -338,6 +361,8 @@ class Connection:
             stream, frame_count = self._keep_socket(source, now_ms), 0
             if stream.silent_since_ms is not None:
                 stream.silent_since_ms = now_ms
+            if stream.announced_epoch is not None:
+                stream.closes_at_ms = now_ms + LINK_TIMEOUT_MS
             stream.input += data
             while stream is self._stream and (frame := pop_frame(stream.input)):
                 frame_count += frame[0] != FrameType.SEAL
@@ -488,11 +513,38 @@ class Connection:
                 self._discard_socket(self._attempts[rank], self.last_error)
 
     def _receive_frame(self, stream: _Stream, frame_type: int, body: bytes, now_ms: int) -> None:
+        if frame_type == FrameType.RECOVERY_PART and (stream.challenge or stream.announced_epoch):
+            self._receive_part(stream, body)
+        elif stream.announced_epoch is not None:
+            return
+        elif (
+            frame_type == FrameType.HELLO
+            and not stream.challenge
+            and (epoch := find_later_epoch(self._cluster, body))
+        ):
+            stream.announced_epoch, stream.silent_since_ms = epoch, None
+            stream.is_suspected, stream.closes_at_ms = False, now_ms + LINK_TIMEOUT_MS
+            stream.output += encode_recovery_request(self._cluster)
+            self.last_error = f"it announces epoch={epoch}, but has sent no signed manifest of it"
+        else:
+            self._receive_epoch_frame(stream, frame_type, body, now_ms)
+
+    def _receive_part(self, stream: _Stream, body: bytes) -> None:
+        if add_part(stream.statement, body):
+            encoding, stream.statement = bytes(stream.statement), bytearray()
+            self._handle_frame(self, FrameType.RECOVERY_PART, encoding)
+        elif len(stream.output) < MAX_OUTPUT_SIZE:
+            stream.output += encode_recovery_request(self._cluster, len(stream.statement))
+
+    def _receive_epoch_frame(
+        self, stream: _Stream, frame_type: int, body: bytes, now_ms: int
+    ) -> None:
         if (stream.challenge is None) != (frame_type == FrameType.HELLO):
             raise EncodingError(f"frame type={frame_type}: Hello must be the first frame, once")
         if frame_type == FrameType.HELLO:
             stream.challenge = parse_hello(self._cluster, self.replica, body)
             stream.silent_since_ms = None
+            stream.output += encode_recovery_request(self._cluster)
         elif frame_type == FrameType.RECEIPT:
             self._receive_receipt(stream, body, now_ms)
         if stream.is_suspected or frame_type == FrameType.HELLO:

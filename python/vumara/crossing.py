@@ -50,6 +50,8 @@ class _Area:
     """It gets no part until it has answered without `provisional_links`, and released the rest."""
     is_request_due: bool = False
     """It gets its next request even if that changes nothing."""
+    is_request_lost: bool = False
+    """A recovery may have lost its last request, and it has not answered since."""
     is_claim_current: bool = False
     """Its last request is a `Claim` or `Wait` for the present stretch, since the last attempt."""
     claimed_links: set[int] = field(default_factory=set)
@@ -99,6 +101,7 @@ class Planner:
         self._areas = {index: _Area(train) for index, train in trains.items()}
         for area in self._areas.values():
             area.train.handle_reply = functools.partial(self._handle_reply, area)
+            area.train.handle_recovery = functools.partial(self._handle_recovery, area)
         self.path: tuple[NetworkSegment, ...] = ()
         self._marks: frozenset[int] = frozenset()
         self._is_moving = False
@@ -173,8 +176,15 @@ class Planner:
         block = area.train.permission.find_block(segment)
         return NetworkBlock(area_index, block) if block and self._is_kept(index) else None
 
+    def _handle_recovery(self, area: _Area) -> None:
+        area.is_request_lost = area.train.request is not None
+        if any(self._areas[index] is area for index, _ in self._stretch):
+            self._fail_attempt()
+
     def _handle_reply(self, area: _Area, is_request: bool) -> None:
         train = area.train
+        area.is_request_due |= area.is_request_lost
+        area.is_request_lost = False
         if is_request and train.reply:
             outcome = train.reply.outcome
             if area.is_claim_current:

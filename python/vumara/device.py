@@ -18,6 +18,8 @@ PROBE_INTERVAL_MS = 5_000
 PROBE_SESSION = 0xFFFF_FFFF
 EARLIEST_SESSION = (0, 1)
 """The key generation and the number of the session that no other can precede."""
+DELAYED_OPEN_MARGIN = 1
+"""A delayed open of an earlier process raises the number of the session by at most this."""
 MAX_SUPERSEDED_COUNT = 8
 MAX_SEQUENCE = 0xFFFF_FFFF
 MAX_PAYLOAD_SIZES = {InputKind.REPORT: 0, InputKind.REQUEST: 512, InputKind.COMMAND: 20_000}
@@ -59,7 +61,7 @@ class Device(ABC):
 
     def __init__(self, context: DeviceContext, keys: DeviceKeys) -> None:
         self.cluster = context.cluster
-        self.keys = keys
+        self.keys = self._file_keys = keys
         self.is_open = False
         self.is_revoked = False
         self.has_layout_mismatch = False
@@ -70,7 +72,9 @@ class Device(ABC):
         self._heights = context.heights
         self._layout_tag = context.layout_digest[:LAYOUT_TAG_SIZE]
         self._session = 0
-        self._is_session_certified = False
+        # By how much the cluster's session may exceed the one in an open without having fenced it.
+        # `None` if the open names a guess.
+        self._session_margin: int | None = None
         self._sequence = 0
         # The newest payload, and whether it waits for the session to open.
         self._payload = b""
@@ -135,7 +139,7 @@ class Device(ABC):
         if keys.device != self.keys.device:
             raise ConfigError(f"the keys belong to device={keys.device}, not {self.keys.device}")
         is_unanswered = self._is_deferred or (self.is_open and self.pending is not None)
-        self.keys, self._session = keys, 0
+        self.keys, self._file_keys, self._session = keys, keys, 0
         self.reopen_session()
         self._is_deferred |= is_unanswered and self._INPUT_KIND is InputKind.REQUEST
 
@@ -152,6 +156,26 @@ class Device(ABC):
         self.cluster = cluster
         for sent in self._list_unanswered():
             sent.voter.follow_cluster(cluster)
+        if self.has_layout_mismatch and cluster.layout_digest.startswith(self._layout_tag):
+            self._retry_layout()
+
+    def begin_epoch(self, cluster: Cluster) -> None:
+        """Open a session in the epoch of `cluster`, and send an unanswered input again in it.
+
+        A process that another one has fenced stays fenced.
+        """
+        self.cluster, self.keys, self._own_session = cluster, self._file_keys, None
+        self._handle_session_end()
+        if self.is_open:
+            self._is_deferred |= self.pending is not None
+            # No delayed open reaches the new epoch.
+            self._session_margin = 0
+        if not self.is_revoked:
+            self._send_open()
+
+    def _retry_layout(self) -> None:
+        """Act on the repetition of a layout's change that a recovery has lost."""
+        self._send_open()
 
     def update_keys(self, keys: DeviceKeys) -> None:
         """Keep the session, and use `keys`, which include that of a replica's new master secret."""
@@ -268,15 +292,15 @@ class Device(ABC):
         A train asks for the current one, since `_is_fenced` cannot tell if a guess had succeeded.
         """
         self._session = PROBE_SESSION if self._INPUT_KIND is InputKind.REQUEST else session
-        self._is_session_certified = False
+        self._session_margin = None
 
     def _is_fenced(self, answer: Answer) -> bool:
-        """Return whether a later process has fenced the pending open, which may have succeeded.
-
-        A delayed open of an earlier process raises the number by at most one.
-        """
-        is_mismatch = answer.outcome == SessionOutcome.SESSION_MISMATCH
-        return is_mismatch and self._is_session_certified and answer.session > self._session + 1
+        """Return whether a later process has fenced the pending open, which may have succeeded."""
+        is_mismatch, margin = (
+            answer.outcome == SessionOutcome.SESSION_MISMATCH,
+            self._session_margin,
+        )
+        return is_mismatch and margin is not None and answer.session > self._session + margin
 
     def _detect_takeover(self, answer: Answer) -> None:
         if answer.outcome == SessionOutcome.SESSION_OPENED:
@@ -305,7 +329,7 @@ class Device(ABC):
             self._handle_session_end()
         if answer.outcome == SessionOutcome.SESSION_MISMATCH and answer.session >= self._session:
             return
-        self._session, self._is_session_certified = answer.session, True
+        self._session, self._session_margin = answer.session, DELAYED_OPEN_MARGIN
         self._is_deferred |= self.pending is not None
         self._send_open()
 
@@ -319,7 +343,7 @@ class Device(ABC):
         self._probes.clear()
         self._superseded.clear()
         self.certificate = certificate
-        self._session, self._is_session_certified = answer.session, True
+        self._session, self._session_margin = answer.session, DELAYED_OPEN_MARGIN
         self._detect_takeover(answer)
         if self._is_taken_over and answered.input.kind is InputKind.OPEN:
             self._handle_takeover()

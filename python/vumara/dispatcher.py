@@ -3,9 +3,9 @@
 from . import commands
 from .borsh import decode_value, encode_value
 from .commands import Command, CommandReply
-from .config import DeviceKeys
+from .config import Cluster, DeviceKeys
 from .device import Device, DeviceContext, PendingInput
-from .errors import CommandPendingError
+from .errors import CommandPendingError, RecoveredError
 from .flow import FULL_SHARE
 from .movement import Detection
 from .wire import Answer, Input, InputKind
@@ -25,6 +25,18 @@ CONFIRMED_COMMANDS = (
     commands.WithSerial,
 )
 """The commands that may need a second dispatcher."""
+QUERIES = (
+    commands.ListRestrictions,
+    commands.ListRestrictionDetails,
+    commands.ListReasons,
+    commands.ListTrains,
+    commands.ListPassages,
+    commands.ListProposals,
+    commands.ShowRestriction,
+    commands.ShowTrain,
+    commands.ShowTrainDetails,
+    commands.ShowBlock,
+)
 
 
 def may_lack_reports(reply: CommandReply) -> bool:
@@ -58,6 +70,8 @@ class Dispatcher(Device):
         self.reply: CommandReply | None = None
         """The certified reply to the newest command, or `None` until it arrives."""
         self._pending_command: Command | None = None
+        # The command that a recovery has abandoned, until a wait has raised that.
+        self._abandoned_command: Command | None = None
         # Of the newest command, if it is one of `CONFIRMED_COMMANDS`.
         self._called_ms: int | None = None
         self._known_height = 0
@@ -77,7 +91,24 @@ class Dispatcher(Device):
             # An earlier probe may be too old to date the command.
             self._probes.clear()
         self._pending_command = command
-        self.reply = None
+        self.reply = self._abandoned_command = None
+
+    def begin_epoch(self, cluster: Cluster) -> None:
+        """Open a session in the epoch of `cluster`, and abandon a command that is no query."""
+        super().begin_epoch(cluster)
+        if self._pending_command is not None and not isinstance(self._pending_command, QUERIES):
+            self._abandoned_command, self._pending_command = self._pending_command, None
+            self._is_deferred, self._called_ms = False, None
+
+    def check_session(self) -> None:
+        """Also raise, once, if a recovery has abandoned the newest command."""
+        command, self._abandoned_command = self._abandoned_command, None
+        if command is not None:
+            raise RecoveredError(
+                f"a recovery has begun epoch={self.cluster.epoch}, so command={command!r} is"
+                " abandoned and may have executed: check the state, and repeat it"
+            )
+        super().check_session()
 
     def reopen_session(self) -> None:
         """Abandon the pending command, which may have executed, and open a new session."""

@@ -23,3 +23,7 @@ class LayoutMismatchError(VumaraError):
 
 class CommandPendingError(VumaraError):
     """The previous command of a dispatcher has no certified reply yet."""
+
+
+class RecoveredError(VumaraError, TimeoutError):
+    """A recovery has abandoned a command, which may have executed. No reply will come."""

@@ -11,6 +11,10 @@ class CertifiedHeights:
     """Shared by the devices of one client, since they share its clock. See rule 2."""
 
     def __init__(self, cluster: Cluster) -> None:
+        self.begin_epoch(cluster)
+
+    def begin_epoch(self, cluster: Cluster) -> None:
+        """Discard all heights, since each epoch has its own."""
         self.set_parameters(cluster)
         self.newest_height = 0
         self.certified_ms: int | None = None

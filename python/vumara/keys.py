@@ -59,14 +59,20 @@ def unwrap_key(
 ) -> DeviceKeys | None:
     """Return `keys` with the key of `secret_id` for `replica`, or `None` if `entry` is invalid."""
     if secret_id == INITIAL_SECRET_ID:
-        return keys
+        # The replica derives another key for a device whose change a recovery has lost. Its tags
+        # would end the connection that it shares.
+        return keys if _compute_check_value(keys.keys[replica]) == entry.check_value else None
     wrapping_key = (
         keys.wrapping_key or compute_hash(b"vumara wrapping key", b"".join(keys.keys))[:16]
     )
     pad = compute_hash(b"vumara key pad", wrapping_key + bytes([replica]) + secret_id)[:16]
     for wrapped_key in (entry.wrapped_key, *keys.wrapped_keys):
         key = (int.from_bytes(wrapped_key) ^ int.from_bytes(pad)).to_bytes(16)
-        if compute_hash(b"vumara key check", key)[:16] == entry.check_value:
+        if _compute_check_value(key) == entry.check_value:
             new_keys = (*keys.keys[:replica], key, *keys.keys[replica + 1 :])
             return dataclasses.replace(keys, keys=new_keys, wrapping_key=wrapping_key)
     return None
+
+
+def _compute_check_value(key: bytes) -> bytes:
+    return compute_hash(b"vumara key check", key)[:16]

@@ -1,6 +1,6 @@
-"""Stores the links that a client has verified, so that it trusts no replaced key after a restart.
+"""Stores verified links and manifests, so that a restart trusts no replaced key or earlier epoch.
 
-Each link has its own file, which is written atomically after its predecessor. So processes that
+Each has its own file, which is written atomically after its predecessor. So processes that
 share a directory need no lock, and none can shorten the chain that another has stored.
 """
 
@@ -14,8 +14,15 @@ from pathlib import Path
 from .chain import follow_link
 from .config import Cluster
 from .errors import ConfigError, EncodingError
+from .statement_files import encode_statement_file, list_statement_files, load_stored_statements
 
 RETRY_INTERVAL_MS = 1_000
+FAILURE_WARNINGS = {
+    ".link": "a restart would trust replaced keys until this link is stored",
+    ".manifest": "sensors do not report, and a restart would trust the previous epoch, until this"
+    " manifest is stored",
+    ".replacement": "a restart would trust replaced recovery keys until this file is stored",
+}
 
 
 def _get_file_name(cluster: Cluster, number: int) -> str:
@@ -23,7 +30,7 @@ def _get_file_name(cluster: Cluster, number: int) -> str:
 
 
 def load_stored_links(cluster: Cluster) -> Cluster:
-    """Return `cluster` after the links in its `link_directory`.
+    """Return `cluster` after the manifests and links in its `link_directory`.
 
     Raises `ConfigError` if one is damaged, or if no further one could be stored.
     """
@@ -36,6 +43,7 @@ def load_stored_links(cluster: Cluster) -> Cluster:
             f"{directory}: cannot store links, so a restart would trust replaced keys;"
             " set VUMARA_LINK_DIRECTORY to a writable directory"
         )
+    cluster = load_stored_statements(cluster)
     while True:
         file = directory / _get_file_name(cluster, cluster.configuration_number + 1)
         try:
@@ -49,21 +57,37 @@ def load_stored_links(cluster: Cluster) -> Cluster:
 
 
 class LinkWriter:
-    """Writes links on a thread, which starts with the first one."""
+    """Writes links and statements on a thread, which starts with the first one."""
 
-    def __init__(self) -> None:
-        self._files: deque[tuple[Path, bytes]] = deque()
+    def __init__(self, cluster: Cluster) -> None:
+        epochs = (epoch for _, _, epoch, _ in list_statement_files(cluster))
+        self.stored_epoch = max([cluster.epoch, *epochs])
+        """The epoch in which the client would restart."""
+        # Each file with its content, and the epoch that is stored once it is written.
+        self._files: deque[tuple[Path, bytes, int]] = deque()
         self._executor = ThreadPoolExecutor(1, "link-store")
         self._last_write: Future[None] | None = None
         self._retry_at_ms = 0
-        self._has_warned = False
+        self._last_warning: str | None = None
 
     def save_link(self, cluster: Cluster, encoding: bytes, now_ms: int) -> None:
         """Start to store the link that leads to `cluster`."""
         if cluster.link_directory is not None:
             name = _get_file_name(cluster, cluster.configuration_number)
-            self._files.append((cluster.link_directory / name, encoding))
+            self._files.append((cluster.link_directory / name, encoding, 0))
             self._start_write(now_ms)
+
+    def save_statement(self, cluster: Cluster, now_ms: int) -> None:
+        """Start to store the statement that leads to `cluster`."""
+        if cluster.link_directory is not None:
+            name, content = encode_statement_file(cluster.statements[-1])
+            self._files.append((cluster.link_directory / name, content, cluster.epoch))
+            self._start_write(now_ms)
+        elif cluster.epoch != self.stored_epoch:
+            logging.getLogger("vumara").warning(
+                "without a link directory, sensors need the cluster file of epoch=%d to report",
+                cluster.epoch,
+            )
 
     def retry_writes(self, now_ms: int) -> None:
         """Repeat the writes that have failed, if that is due."""
@@ -85,17 +109,18 @@ class LinkWriter:
         self._retry_at_ms = now_ms + RETRY_INTERVAL_MS
 
     def _write_files(self) -> None:
-        try:
-            while self._files:
-                _replace_file(*self._files[0])
-                self._files.popleft()
-                self._has_warned = False
-        except OSError as error:
-            if not self._has_warned:
-                logging.getLogger("vumara").warning(
-                    "a restart would trust replaced keys until this link is stored: %s", error
-                )
-            self._has_warned = True
+        while self._files:
+            file, content, epoch = self._files[0]
+            try:
+                _replace_file(file, content)
+            except OSError as error:
+                warning = FAILURE_WARNINGS[self._files[-1][0].suffix]
+                if warning != self._last_warning:
+                    logging.getLogger("vumara").warning("%s: %s", warning, error)
+                self._last_warning = warning
+                return
+            self.stored_epoch, self._last_warning = max(self.stored_epoch, epoch), None
+            self._files.popleft()
 
 
 def _replace_file(file: Path, content: bytes) -> None:

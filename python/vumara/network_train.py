@@ -17,6 +17,10 @@ from .movement import MAX_PATH_LENGTH, TrainReply
 from .network import Area, Network, NetworkSegment
 from .train import collect_marks
 
+EPOCH_CHECK_INTERVAL_MS = 60_000
+EPOCH_CHECK_DURATION_MS = 3_000
+"""A train reconnects to each area that it has left, since a recovery may have lost its release."""
+
 
 class _AreaClient(Client):
     def add_area_train(self, train: int, area: Area) -> AreaTrain | None:
@@ -64,6 +68,8 @@ class NetworkTrain:
         self._planner = Planner(self._trains)
         self._connected_areas = set(self._trains)
         self._has_requested = False
+        # By area, when it was last needed.
+        self._needed_ms: dict[int, int] = {}
 
     def __enter__(self) -> Self:
         return self
@@ -80,6 +86,11 @@ class NetworkTrain:
         """Each area's newest certified reply. Only `get_permitted_path` is a permission to move."""
         trains = map(self._trains.get, range(len(self._clients)))
         return tuple(train.reply if train else None for train in trains)
+
+    @property
+    def epochs(self) -> tuple[int, ...]:
+        """Each area's epoch, which rises when the train adopts a recovery."""
+        return tuple(client.cluster.epoch for client in self._clients)
 
     @property
     def recalled_block(self) -> tuple[int, int] | None:
@@ -127,6 +138,9 @@ class NetworkTrain:
         needed_areas |= {
             area for area, train in self._trains.items() if train.is_involved or train.is_waiting
         }
+        now_ms = self._clock()
+        self._needed_ms |= dict.fromkeys(needed_areas, now_ms)
+        needed_areas |= {area for area in self._needed_ms if self._awaits_chain(area, now_ms)}
         for area in self._connected_areas - needed_areas:
             self._clients[area].disconnect()
         self._connected_areas = needed_areas
@@ -166,6 +180,24 @@ class NetworkTrain:
         self.wait_until(is_answered, timeout_s)
         for train in named:
             train.check_session()
+
+    def _awaits_chain(self, area: int, now_ms: int) -> bool:
+        """Return whether the train looks for a manifest or link of an area that it has left."""
+        train = self._trains[area]
+        if train.has_layout_mismatch and train.cluster.epoch > 0:
+            return True
+        if train.request is None or train.cluster.recovery_keys is None:
+            return False
+        idle_ms = now_ms - self._needed_ms[area]
+        if idle_ms >= EPOCH_CHECK_INTERVAL_MS and area not in self._connected_areas:
+            # The check lasts its whole duration, however late the poll is.
+            self._needed_ms[area], idle_ms = (
+                now_ms - EPOCH_CHECK_INTERVAL_MS,
+                EPOCH_CHECK_INTERVAL_MS,
+            )
+        elif idle_ms >= EPOCH_CHECK_INTERVAL_MS + EPOCH_CHECK_DURATION_MS:
+            self._needed_ms[area], idle_ms = now_ms, 0
+        return idle_ms >= EPOCH_CHECK_INTERVAL_MS
 
     def _check_path(self, path: Sequence[NetworkSegment]) -> list[NetworkSegment]:
         segments = [(area, segment) for area, segment in path]

@@ -4,10 +4,10 @@ import secrets
 from dataclasses import dataclass, replace
 from enum import IntEnum
 
-from .config import DeviceKeys
+from .config import Cluster, DeviceKeys
 from .device import Device, DeviceContext, PendingInput
 from .flow import FULL_SHARE
-from .wire import CHANGED_FLAG, Answer, InputKind
+from .wire import CHANGED_FLAG, LAYOUT_TAG_SIZE, Answer, InputKind
 
 CLEAR_AFTER_OCCUPIED = 3
 
@@ -93,6 +93,22 @@ class Sensor(Device):
         super().replace_keys(keys)
         if is_other_generation:
             self._handle_takeover()
+
+    def begin_epoch(self, cluster: Cluster) -> None:
+        """Open a session in the epoch of `cluster`, in which no height dates an earlier `CLEAR`.
+
+        The recovery may have lost the sensor's layout. Its block has the same number in the first.
+        """
+        self._layout_tag = cluster.layout_digest[:LAYOUT_TAG_SIZE]
+        self.acknowledged_state, self._reported_height = None, 0
+        self._observation, self._reported = (
+            each and replace(each, reference_height=0, is_expired=each.state is SensorState.CLEAR)
+            for each in (self._observation, self._reported)
+        )
+        super().begin_epoch(cluster)
+
+    def _retry_layout(self) -> None:
+        """Do nothing, since the sensor's block is retired."""
 
     @property
     def has_unsent_renewal(self) -> bool:

@@ -1,10 +1,12 @@
 """The output voter: an answer counts once 3 distinct replicas have authenticated it."""
 
 from collections import deque
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from .config import Cluster, DeviceKeys
 from .crypto import verify_cofactored_signature
+from .errors import EncodingError
+from .statements import follow_statement
 from .wire import Answer, Input, Proof, parse_signed_answer, verify_acknowledgement
 
 QUORUM_SIZE = 3
@@ -17,12 +19,27 @@ class Certificate:
 
     answer: Answer
     proofs: tuple[Proof, ...]
+    epoch: int | None = None
+    statements: tuple[bytes, ...] = field(default=(), repr=False)
+    """The signed statements that lead to `epoch` from the client's cluster file."""
 
     def verify_proofs(self, cluster: Cluster) -> bool:
         """Return whether 3 distinct replicas of one configuration signed `answer.contents`.
 
         A key that a change of `cluster` has replaced counts only for answers up to that change.
+        An answer of an earlier epoch counts only if the recovery has kept it, and `cluster` is that
+        of a client which was running in that epoch.
         """
+        try:
+            for statement in self.statements:
+                cluster = follow_statement(cluster, statement)
+        except EncodingError:
+            return False
+        if self.epoch is not None and self.epoch < cluster.epoch:
+            if self.answer.height > dict(cluster.kept_heights).get(self.epoch, -1):
+                return False
+            while cluster.epoch > self.epoch and cluster.previous:
+                cluster = cluster.previous
         replicas = list(cluster.replicas)
         for key in reversed(cluster.replaced_keys):
             if self.answer.height > key.last_height:
@@ -91,4 +108,5 @@ class Voter:
         proofs = [p for votes in self._votes for voted, p in votes if voted == answer.contents]
         if len(proofs) < QUORUM_SIZE:
             return None
-        return Certificate(answer, tuple(p for p in proofs if p is not None))
+        signed = tuple(p for p in proofs if p is not None)
+        return Certificate(answer, signed, self._cluster.epoch, self._cluster.statements)

@@ -50,6 +50,8 @@ class FrameType(IntEnum):
     RECEIPT = 19
     LINK_REQUEST = 32
     LINK = 33
+    RECOVERY_REQUEST = 34
+    RECOVERY_PART = 35
 
 
 class InputKind(IntEnum):
@@ -89,6 +91,15 @@ def pop_frame(buffer: bytearray) -> tuple[int, bytes] | None:
     frame = buffer[2], bytes(buffer[3:end])
     del buffer[:end]
     return frame
+
+
+def find_later_epoch(cluster: Cluster, body: bytes) -> int | None:
+    """Return the epoch in a Hello of any replica of `cluster`, if the client could adopt it."""
+    if len(body) != HELLO.size or cluster.recovery_keys is None:
+        return None
+    version, cluster_id, epoch, _, _ = HELLO.unpack(body)
+    is_own = (version, cluster_id) == (PROTOCOL_VERSION, cluster.cluster_id)
+    return int(epoch) if is_own and epoch > cluster.epoch else None
 
 
 def parse_hello(cluster: Cluster, replica: int, body: bytes) -> bytes:
