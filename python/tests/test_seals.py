@@ -72,8 +72,10 @@ class MockSocket:
     def send(self, _):
         return 0
 
-    def send_key_response(self, signer=NEW_KEY, secret_id=bytes(32), entry=bytes(32)):
+    def send_key_response(self, signer=NEW_KEY, secret_id=bytes(32), entry=None):
         """Let the client request the key of sensor 0, and respond."""
+        key = derive_keys(0).keys[self.connection.replica]
+        entry = entry or bytes(16) + compute_hash(b"vumara key check", key)[:16]
         self.connection.write_output(self.clock())
         message = b"\x09vumara-v1\x0f" + CLUSTER.cluster_id + struct.pack("<I", 1) + secret_id
         body = secret_id + signer.sign(message).signature + bytes(6) + entry

@@ -11,10 +11,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use vumara_authority::{CommandReply, DispatcherId, Recovery};
-use vumara_client::{DispatcherClient, ServiceConfig};
+use vumara_client::{ClientError, DispatcherClient, ServiceConfig};
 use vumara_config::{ClusterConfig, ClusterDirectory, read_device_keys};
 use vumara_protocol::{DeviceClass, DeviceId, DeviceKeys, ReplicaId};
 use vumara_service::fetch_links_from;
+
+use crate::adoption::fetch_later_epoch;
 
 const LINK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -135,12 +137,37 @@ impl ConsoleArguments {
         }
     }
 
-    pub fn connect(&self, config: &ClusterConfig) -> Result<Console> {
-        self.connect_backdated(config, vumara_client::read_monotonic_us())
+    /// Opens a session, and replaces `config` if the session is in a later epoch.
+    pub fn connect(&self, config: &mut ClusterConfig) -> Result<Console> {
+        let mut console = self.connect_backdated(config, vumara_client::read_monotonic_us())?;
+        if let Some(later) = console.later_config.take() {
+            *config = later;
+        }
+        Ok(console)
     }
 
-    /// Opens a session whose commands count as called at `started_us`.
+    /// Opens a session whose commands count as called at `started_us`. The caller must continue with
+    /// [`Console::later_config`], if there is one.
     pub fn connect_backdated(
+        &self,
+        config: &ClusterConfig,
+        started_us: vumara_client::Micros,
+    ) -> Result<Console> {
+        let error = match self.open_session(config, started_us) {
+            // The client has asked for a later epoch itself.
+            Err(error) if !matches!(error.downcast_ref(), Some(ClientError::Timeout { .. })) => {
+                error
+            }
+            result => return result,
+        };
+        // A recovery may have lost the console's layout, or the dispatcher may be newer than one.
+        let later = fetch_later_epoch(config).ok_or(error)?;
+        let mut console = self.connect_backdated(&later, started_us)?;
+        console.later_config.get_or_insert(later);
+        Ok(console)
+    }
+
+    fn open_session(
         &self,
         config: &ClusterConfig,
         started_us: vumara_client::Micros,
@@ -160,6 +187,8 @@ impl ConsoleArguments {
         let mut client = DispatcherClient::connect(&service, keys, timeout)
             .context("cannot open the dispatcher's session, so no command was sent")?;
         client.backdate_commands(Some(started_us));
+        let later_config = (config.follow_statements(client.get_statements()))
+            .filter(|it| it.epoch > config.epoch);
         Ok(Console {
             client,
             dispatcher: DispatcherId(index),
@@ -167,7 +196,8 @@ impl ConsoleArguments {
             started_us,
             is_session_overdue: vumara_client::read_monotonic_us()
                 >= started_us + vumara_client::MAX_COMMAND_WAIT_US,
-            saved_number: config.number(),
+            saved_number: later_config.as_ref().unwrap_or(config).number(),
+            later_config,
         })
     }
 }
@@ -205,6 +235,8 @@ fn wait_for_devices(
 }
 
 pub struct Console {
+    /// The configuration of the session's epoch, if a recovery has outdated the console's files.
+    pub later_config: Option<ClusterConfig>,
     pub client: DispatcherClient,
     pub dispatcher: DispatcherId,
     pub timeout: Duration,

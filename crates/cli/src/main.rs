@@ -6,6 +6,7 @@
 #[macro_use]
 mod diagnostic;
 
+mod adoption;
 mod arguments;
 mod audit;
 mod backup;

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use vumara_config::{ClusterConfig, ClusterDirectory, ObserverKeys, ProvisioningKeys};
 use vumara_execution::Implementation;
 use vumara_observer::log::Retention;
-use vumara_observer::{ObserverOptions, add_stored_changes, run_observer};
+use vumara_observer::{ObserverOptions, load_newest_config, run_observer};
 use vumara_server::{LogFormat, Shutdown, install_logger};
 
 use crate::arguments::ClusterArgument;
@@ -39,12 +39,20 @@ pub struct LogArguments {
 impl LogArguments {
     /// Returns the cluster's configuration and the log's path.
     pub fn resolve_log(&self) -> Result<(ClusterConfig, PathBuf)> {
-        let config = self.cluster.load_config()?;
+        Ok(self.add_log_path(self.cluster.load_config()?))
+    }
+
+    /// Like [`Self::resolve_log`], in the epoch of the cluster file.
+    pub fn resolve_installed_log(&self) -> Result<(ClusterConfig, PathBuf)> {
+        Ok(self.add_log_path(self.cluster.load_installed_config()?))
+    }
+
+    fn add_log_path(&self, config: ClusterConfig) -> (ClusterConfig, PathBuf) {
         let path = self
             .log
             .clone()
             .unwrap_or_else(|| config.path.with_file_name("audit"));
-        Ok((config, path))
+        (config, path)
     }
 }
 
@@ -131,7 +139,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let shutdown = Shutdown::on_signals()?;
     DashboardArguments::print_address(&listener)?;
     let log_directory = &options.log_directory;
-    let load_config = || add_stored_changes(&cluster.load_config()?, log_directory);
+    let load_config = || load_newest_config(&cluster.load_config()?, log_directory);
     follow_upgrades(log_directory, load_config, &shutdown, |stop| {
         run_observer(config, &options, &listener, stop)
     })

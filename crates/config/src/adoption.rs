@@ -6,9 +6,13 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use vumara_change::PublishedChange;
 use vumara_protocol::{Cluster, ClusterId, SignedStatement, StatementError};
 
-use crate::{ClusterConfig, ConfigError, read_statements, sync_parent_directory, write_statements};
+use crate::{
+    ClusterConfig, ClusterDirectory, ConfigError, read_statements, sync_parent_directory,
+    write_statements,
+};
 
 const MANIFEST_EXTENSION: &str = "manifest";
 const REPLACEMENT_EXTENSION: &str = "replacement";
@@ -48,6 +52,13 @@ impl StatementFile {
         let mut files = Vec::from_iter(entries.iter().filter_map(parse_name));
         files.sort();
         Ok(files)
+    }
+
+    /// Returns the unverified statements of the readable files, in order. A fault of the disk must not
+    /// prevent a stop order, so it is left to a device's client to refuse one.
+    pub fn read_intact_statements(directory: &Path, cluster_id: ClusterId) -> Vec<SignedStatement> {
+        let files = Self::list_files(directory, cluster_id).unwrap_or_default();
+        Vec::from_iter(files.iter().filter_map(|file| file.read_statement().ok()))
     }
 
     /// Returns whether the name is that of a statement which would advance `cluster`.
@@ -102,13 +113,28 @@ impl ClusterConfig {
         Ok(())
     }
 
-    /// Adopts the valid statements in `directory`. A fault of the disk must not prevent a stop order,
-    /// so it is left to a device's client to refuse one.
-    pub fn adopt_stored_statements(&mut self, directory: &Path) {
-        for file in StatementFile::list_files(directory, self.cluster_id).unwrap_or_default() {
-            if let Ok(signed) = file.read_statement() {
-                _ = self.adopt_statement(&signed);
+    /// Returns the configuration after those of `statements` that are valid, with the changes that
+    /// it inherits, or `None` if none is.
+    pub fn follow_statements(&self, statements: &[SignedStatement]) -> Option<Self> {
+        let mut next = self.initial().clone();
+        (statements.iter()).for_each(|signed| _ = next.adopt_statement(signed));
+        if next == *self.initial() {
+            return None;
+        }
+        for change in self.published_changes() {
+            if next.add_change(PublishedChange::clone(change)).is_err() {
+                break;
             }
+        }
+        // A reader in the new epoch may have saved more. Loading has reported a damaged file.
+        _ = next.read_changes(&self.path.with_file_name(ClusterDirectory::CHANGES_FILE));
+        Some(next)
+    }
+
+    /// Adopts the valid statements in `directory`.
+    pub fn adopt_stored_statements(&mut self, directory: &Path) {
+        for signed in StatementFile::read_intact_statements(directory, self.cluster_id) {
+            _ = self.adopt_statement(&signed);
         }
     }
 }

@@ -6,6 +6,7 @@
 //! | `source-N` | The blocking connection to one replica |
 //! | `viewer` | Executes the end of the audit log, and publishes the railway's state |
 //! | `health` | Polls the replicas' status and the cluster file |
+//! | `recovery` | Asks the replicas for the manifest of a later epoch |
 //! | `http` | Serves the dashboard |
 //!
 //! The viewer reads the log from disk, so slow execution cannot cause a gap in the log.
@@ -15,6 +16,7 @@ mod activity;
 pub mod audit;
 mod changes;
 mod dashboard;
+mod epochs;
 mod evidence;
 mod follower;
 mod keys;
@@ -26,6 +28,7 @@ mod time;
 
 pub use changes::add_stored_changes;
 pub use dashboard::{ControlRoom, ControlRoomOptions};
+pub use epochs::{list_epochs, load_newest_config};
 pub use evidence::{CertifiedCheckpoint, FinalRun};
 pub use options::ObserverOptions;
 pub use process::run_observer;

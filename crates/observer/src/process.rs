@@ -1,5 +1,5 @@
-//! Starts the observer's threads. All but the HTTP server restart when the cluster file or the
-//! configuration changes: a page reloads just then, and does not run if it loses a script.
+//! Starts the observer's threads. All but the HTTP server restart when the cluster file, the epoch
+//! or the configuration changes: a page reloads just then, and does not run if it loses a script.
 
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -12,8 +12,9 @@ use vumara_config::ClusterConfig;
 use vumara_service::{ClusterSummary, Shutdown, ThreadGroup};
 
 use crate::ObserverOptions;
-use crate::changes::{add_stored_changes, store_changes};
+use crate::changes::store_changes;
 use crate::dashboard::{Dashboard, run_viewer, serve_dashboard};
+use crate::epochs::{copy_statements, load_newest_config, wait_for_statements};
 use crate::follower::Follower;
 use crate::log::LogWriter;
 use vumara_service::fetch_links;
@@ -30,7 +31,7 @@ pub fn run_observer(
     shutdown: &Shutdown,
 ) -> Result<()> {
     let create_dashboard = |file_config: &ClusterConfig, previous: Option<&Dashboard>| {
-        let config = add_stored_changes(file_config, &options.log_directory)?;
+        let config = load_newest_config(file_config, &options.log_directory)?;
         Dashboard::new(&config, options, previous).map(Arc::new)
     };
     let mut dashboard = create_dashboard(&file_config, None)?;
@@ -66,7 +67,6 @@ pub fn run_observer(
             // A file that is invalid may be in the middle of its replacement.
             if let Ok(changed) = ClusterConfig::load(&config.path)
                 && changed != file_config
-                && (changed.epoch == config.epoch || changed.load_genesis().is_ok())
             {
                 tracing::warn!(epoch = changed.epoch, "the cluster file has changed");
                 file_config = changed;
@@ -92,6 +92,7 @@ fn start_threads(
     let config = &dashboard.config;
     let log = LogWriter::open(&options.log_directory, config, options.retention)?;
     store_changes(config, &options.log_directory)?;
+    copy_statements(config, &options.log_directory)?;
     tracing::info!(epoch = config.epoch, height = log.last_batch().height, log = %options.log_directory.display(), "following the cluster");
     let follower = Follower::new(config, &options.keys, log)?;
     let mut threads = ThreadGroup::new(stop);
@@ -112,6 +113,10 @@ fn start_threads(
             thread::sleep(STATUS_INTERVAL);
         }
         Ok(())
+    })?;
+    let (config, log_directory) = (config.clone(), options.log_directory.clone());
+    threads.spawn_thread("recovery", move |stop| {
+        wait_for_statements(&config, &log_directory, stop).inspect(|()| stop.request())
     })?;
     Ok(threads)
 }

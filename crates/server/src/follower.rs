@@ -1,6 +1,7 @@
 //! Serves the [follower protocol](vumara_service::follower) from the node and the archive.
 
 mod budget;
+mod genesis;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use crate::archive::Archive;
 use crate::metrics::Metrics;
 use crate::node_requester::NodeRequester;
 pub(crate) use budget::ServingBudget;
+pub(crate) use genesis::GenesisSource;
 
 /// A further connection closes the oldest one that has not authenticated.
 const MAX_HANDSHAKE_COUNT: usize = 64;
@@ -40,6 +42,8 @@ pub(crate) struct FollowerService {
     pub revoked_observers: BTreeSet<u16>,
     pub node: NodeRequester,
     pub archive: Arc<Archive>,
+    /// `None` in epoch 0, whose genesis comes with the cluster file.
+    pub genesis: Option<GenesisSource>,
     pub budget: ServingBudget,
     /// The authenticated connections, with their observers.
     pub followers: Mutex<Vec<(u16, AbortHandle)>>,
@@ -134,6 +138,11 @@ impl FollowerService {
     }
 
     async fn fetch_response(&self, request: Request) -> Result<Response> {
+        if let Some(genesis) = &self.genesis
+            && let Some(response) = genesis.fetch_response(&request).await?
+        {
+            return Ok(response);
+        }
         let response = self
             .node
             .send_request(request.clone())
@@ -205,6 +214,7 @@ mod tests {
                 ordering_waker,
             },
             archive: Arc::new(Archive::new(Default::default(), &schedule, 0)),
+            genesis: None,
             // The smallest charge takes hours at this rate.
             budget: ServingBudget::new(1),
             followers: Mutex::default(),

@@ -24,7 +24,7 @@ use vumara_storage::{
 use crate::archive::Archive;
 use crate::device::{Acceptor, DeviceShared, DeviceThread, reserve_connections};
 use crate::execution::{EventSender, ExecutionThread, SnapshotQueue};
-use crate::follower::{FollowerService, ServingBudget};
+use crate::follower::{FollowerService, GenesisSource, ServingBudget};
 use crate::inbox::Inbox;
 use crate::lifecycle::{Shutdown, ThreadGroup};
 use crate::log_writer::create_log_writer;
@@ -371,6 +371,7 @@ fn start_threads(
         revoked_observers: config.revoked_observers.clone(),
         node: node_requester.clone(),
         archive: Arc::clone(&archive),
+        genesis: (cluster.epoch > 0).then(|| GenesisSource::new(cluster.initial().clone())),
         followers: Mutex::default(),
         budget: ServingBudget::new(config.consensus.serving_bytes_per_s),
         metrics: Arc::clone(&metrics),

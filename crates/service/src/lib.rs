@@ -1,5 +1,6 @@
 //! What replicas and observers share: threads, logging, status reports and the follower protocol.
 
+mod adoption;
 mod device_port;
 pub mod follower;
 pub mod framing;
@@ -14,6 +15,7 @@ mod summary;
 mod system;
 pub mod upgrade;
 
+pub use adoption::{fetch_later_statements, store_statements};
 pub use device_port::probe_device_port;
 pub use lifecycle::{Shutdown, ThreadGroup};
 pub use links::{fetch_links, fetch_links_from};

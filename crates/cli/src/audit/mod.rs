@@ -1,5 +1,6 @@
 //! `vumara audit`
 
+mod epochs;
 mod journey;
 mod network;
 mod output;
@@ -11,14 +12,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use vumara_authority::{BlockId, TrainId};
 use vumara_config::ClusterConfig;
-use vumara_observer::audit::{
-    AuditLog, EventFilter, FeedChange, FeedStart, Interval, Step, describe_answer,
-};
-use vumara_observer::{add_stored_changes, parse_time};
+use vumara_observer::audit::{AuditLog, EventFilter, FeedChange, Interval, Step, describe_answer};
+use vumara_observer::{add_stored_changes, list_epochs, parse_time};
 use vumara_protocol::AnswerCertificate;
 
 use crate::arguments::ClusterArgument;
-use crate::observer::LogArguments;
+use epochs::{EpochArguments, count_unverified_segments, select_epoch};
 use network::{AreaLogs, InArea, check_coverages};
 use output::{write_holder, write_json, write_summary};
 
@@ -27,7 +26,7 @@ pub enum Arguments {
     /// Verify every signature and digest of a log, and replay it. A gap is a failure
     Verify {
         #[command(flatten)]
-        log: LogArguments,
+        log: EpochArguments,
         /// Succeed even if the observer missed batches
         #[arg(long)]
         allow_gaps: bool,
@@ -42,13 +41,16 @@ pub enum Arguments {
         /// An audit log's directory, for the key replacements that its observer has stored [default: audit, beside the cluster file]
         #[arg(long, value_name = "PATH")]
         log: Option<PathBuf>,
+        /// The epoch of the certificates [default: the newest]
+        #[arg(long, value_name = "N")]
+        epoch: Option<u32>,
         /// One JSON certificate, or one per line
         file: PathBuf,
     },
     /// Show who held a block at a time, and why
     Holder {
         #[command(flatten)]
-        log: LogArguments,
+        log: EpochArguments,
         /// The block's name in the layout
         #[arg(long, value_name = "NAME")]
         block: String,
@@ -65,7 +67,7 @@ pub enum Arguments {
     /// Print requests, commands and reports as JSON Lines
     Export {
         #[command(flatten)]
-        log: LogArguments,
+        log: EpochArguments,
         #[command(flatten)]
         interval: IntervalArguments,
         /// Only what concerns this train
@@ -84,7 +86,7 @@ pub enum Arguments {
     /// Show one train's grants, releases and orders, in all areas of a network
     Journey {
         #[command(flatten)]
-        log: LogArguments,
+        log: EpochArguments,
         #[command(flatten)]
         interval: IntervalArguments,
         /// The train's index
@@ -97,7 +99,7 @@ pub enum Arguments {
     /// Print every answer as JSON Lines, exactly as a certificate contains it
     Replay {
         #[command(flatten)]
-        log: LogArguments,
+        log: EpochArguments,
         #[command(flatten)]
         interval: IntervalArguments,
     },
@@ -165,38 +167,63 @@ pub fn run(arguments: Arguments) -> Result<()> {
             log,
             allow_gaps,
             json,
-        } if log.cluster.is_network() => {
-            AreaLogs::locate(&log)?.verify_logs(output, json, allow_gaps)?;
+        } if log.is_network() => {
+            AreaLogs::locate_all_epochs(&log)?.verify_logs(output, json, allow_gaps)?;
         }
         Arguments::Verify {
             log,
             allow_gaps,
             json,
         } => {
-            let (implementation, log) = (log.implementation.name(), open_log(&log)?);
-            let summary = log.verify_batches()?;
-            match json {
-                true => write_json(output, &summary)?,
-                false => write_summary(output, &summary, implementation)?,
+            let (path, configs) = log.select_epochs()?;
+            let open_epoch = |config| log.open_epoch(&path, config);
+            let logs: Vec<_> = configs.iter().map(open_epoch).collect::<Result<_>>()?;
+            let verify_logs = logs.iter().map(AuditLog::verify_batches);
+            let mut summaries: Vec<_> = verify_logs.collect::<Result<_>>()?;
+            count_unverified_segments(summaries.iter_mut().collect());
+            let mut result = Ok(());
+            for (epoch_log, summary) in logs.iter().zip(summaries) {
+                if logs.len() > 1 && !json {
+                    writeln!(output, "Epoch {}:", summary.epoch)?;
+                }
+                match json {
+                    true => write_json(output, &summary)?,
+                    false => write_summary(output, &summary, log.log.implementation.name())?,
+                }
+                result = result.and(check_completeness(
+                    epoch_log,
+                    &summary.omissions,
+                    allow_gaps,
+                ));
             }
-            check_completeness(&log, &summary.omissions, allow_gaps)?;
+            result?;
         }
-        Arguments::VerifyCertificate { cluster, log, file } => {
+        Arguments::VerifyCertificate {
+            cluster,
+            log,
+            epoch,
+            file,
+        } => {
             let clusters = match cluster.load_network_config()? {
+                Some(_) if epoch.is_some() => bail!("--epoch needs one area as --cluster"),
                 Some(it) => Vec::from_iter(
                     it.areas
                         .into_iter()
                         .map(|it| Some(it.name))
                         .zip(it.clusters),
                 ),
-                None => vec![(None, cluster.load_config()?)],
+                None => vec![(None, cluster.load_installed_config()?)],
             };
             let add_changes = |(area, config): (Option<String>, ClusterConfig)| {
                 let log = log
                     .as_ref()
                     .map(|it| it.join(area.as_deref().unwrap_or_default()));
                 let log = log.unwrap_or_else(|| config.path.with_file_name("audit"));
-                Ok((area, add_stored_changes(&config, &log)?))
+                let configs = list_epochs(&config, &log)?;
+                Ok((
+                    area,
+                    add_stored_changes(select_epoch(&configs, epoch)?, &log)?,
+                ))
             };
             let clusters: Vec<_> = clusters
                 .into_iter()
@@ -230,8 +257,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             follow: true,
             ..
         } => {
-            let start = (interval.from_height).map_or(FeedStart::End, FeedStart::Height);
-            open_log(&log)?.follow_changes(start, |line| {
+            log.follow_changes(interval.from_height, |line| {
                 write_json(output, line)?;
                 if let FeedChange::Progress = line.change {
                     output.flush()?;
@@ -246,7 +272,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             block: None,
             reports,
             follow: false,
-        } if log.cluster.is_network() => {
+        } if log.is_network() => {
             let filter = EventFilter {
                 train: train.map(TrainId),
                 block: None,
@@ -295,7 +321,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             check_completeness(&log, &summary.omissions, interval.allow_gaps)?;
         }
         Arguments::Replay { log, interval } => {
-            let (log, bounds) = (open_log(&log)?, interval.to_interval());
+            let (log, bounds) = (log.open_log()?, interval.to_interval());
             let summary = log.replay(bounds, |step| match step {
                 Step::Executed(executed) if log.is_within(executed.batch.into(), bounds) => {
                     (executed.iter_answers()).try_for_each(|(_, answer)| write_json(output, answer))
@@ -308,16 +334,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
     Ok(output.flush()?)
 }
 
-fn open_log(arguments: &LogArguments) -> Result<AuditLog> {
-    let (config, path) = arguments.resolve_log()?;
-    AuditLog::open(&path, &config, arguments.implementation.clone())
-}
-
 /// In a network, `block` selects the area.
-fn open_block_log(arguments: &LogArguments, block: Option<&str>) -> Result<AuditLog> {
-    match block.filter(|_| arguments.cluster.is_network()) {
+fn open_block_log(arguments: &EpochArguments, block: Option<&str>) -> Result<AuditLog> {
+    match block.filter(|_| arguments.is_network()) {
         Some(name) => AreaLogs::locate(arguments)?.find_block_log(name),
-        None => open_log(arguments),
+        None => arguments.open_log(),
     }
 }
 
@@ -364,7 +385,7 @@ fn verify_certificates(
         );
         let cluster = chain.current();
         (chain.verify_certificate(&certificate)).with_context(|| {
-            format!("the certificate at index={index} is not valid in {cluster:?} at configuration_number={} (a later key replacement needs a newer changes.bin, or --log)", config.number())
+            format!("the certificate at index={index} is not valid in {cluster:?} at configuration_number={} (a later key replacement needs a newer changes.bin, or --log, and an earlier epoch needs --epoch)", config.number())
         })?;
         let mut description = describe_answer(&config.roster, &certificate.answer)?;
         description["signers"] = certificate

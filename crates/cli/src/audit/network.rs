@@ -12,16 +12,16 @@ use vumara_execution::Implementation;
 use vumara_observer::audit::{AuditLog, Event, EventFilter, Interval, ReplaySummary};
 use vumara_observer::format_time;
 
+use super::epochs::{EpochArguments, count_unverified_segments, select_logged_epochs};
 use super::output::{write_json, write_summary};
 use super::{check_omissions, check_train};
-use crate::observer::LogArguments;
 
 /// The events that one area's replay may be ahead of the output.
 const MAX_QUEUED_EVENT_COUNT: usize = 256;
 /// Several times an observer's delay, by which the ends of growing logs differ.
 const MAX_END_DIFFERENCE_MS: u64 = 10_000;
 
-/// One area's files. A single cluster is an area without a name.
+/// One epoch of one area's log. A single cluster is an area without a name.
 struct AreaLog {
     name: Option<String>,
     source: Result<(ClusterConfig, PathBuf)>,
@@ -50,34 +50,49 @@ pub struct InArea<'a, T> {
 }
 
 impl AreaLogs {
+    /// Selects the newest epoch of each area's log.
+    pub fn locate(arguments: &EpochArguments) -> Result<Self> {
+        let mut logs = Self::locate_all_epochs(arguments)?;
+        logs.areas.reverse();
+        logs.areas
+            .dedup_by(|first, second| first.name == second.name);
+        logs.areas.reverse();
+        Ok(logs)
+    }
+
     /// An area's log is `audit` beside its cluster file, or the directory with its name in `--log`.
-    pub fn locate(arguments: &LogArguments) -> Result<Self> {
-        let list_areas = |NetworkListing { path, areas }| {
-            Vec::from_iter(
-                areas
-                    .iter()
-                    .map(|entry: &vumara_config::AreaEntry| AreaLog {
-                        name: Some(entry.name.clone()),
-                        source: (entry.load_cluster(&path).map_err(Into::into)).map(|config| {
-                            let directory = match &arguments.log {
-                                Some(directory) => directory.join(&entry.name),
-                                None => config.path.with_file_name("audit"),
-                            };
-                            (config, directory)
-                        }),
-                    }),
-            )
+    pub fn locate_all_epochs(arguments: &EpochArguments) -> Result<Self> {
+        let mut areas = Vec::new();
+        let mut add_area = |name: Option<String>, epochs: Result<(PathBuf, Vec<_>)>| match epochs {
+            Ok((path, configs)) => areas.extend(configs.into_iter().map(|config| AreaLog {
+                name: name.clone(),
+                source: Ok((config, path.clone())),
+            })),
+            Err(error) => areas.push(AreaLog {
+                name,
+                source: Err(error),
+            }),
         };
-        let areas = match arguments.cluster.load_network_listing()? {
-            Some(listing) => list_areas(listing),
-            None => vec![AreaLog {
-                name: None,
-                source: Ok(arguments.resolve_log()?),
-            }],
-        };
+        match arguments.log.cluster.load_network_listing()? {
+            Some(_) if arguments.epoch.is_some() => bail!("--epoch needs one area as --cluster"),
+            Some(NetworkListing { path, areas }) => {
+                for entry in areas {
+                    let select_epochs = || {
+                        let config = entry.load_initial_cluster(&path)?.add_saved_changes()?;
+                        let directory = match &arguments.log.log {
+                            Some(directory) => directory.join(&entry.name),
+                            None => config.path.with_file_name("audit"),
+                        };
+                        select_logged_epochs(&config, &directory, None).map(|it| (directory, it))
+                    };
+                    add_area(Some(entry.name.clone()), select_epochs());
+                }
+            }
+            None => add_area(None, Ok(arguments.select_epochs()?)),
+        }
         Ok(Self {
             areas,
-            implementation: arguments.implementation.clone(),
+            implementation: arguments.log.implementation.clone(),
         })
     }
 
@@ -141,12 +156,15 @@ impl AreaLogs {
         prints_json: bool,
         allows_gaps: bool,
     ) -> Result<()> {
-        let coverages = thread::scope(|scope| {
+        let mut coverages = thread::scope(|scope| {
             let threads = Vec::from_iter(self.areas.iter().map(|area| {
                 scope.spawn(move || self.replay_area(area, |log| log.verify_batches()))
             }));
             Vec::from_iter(threads.into_iter().map(join_replay))
         });
+        for epochs in coverages.chunk_by_mut(|first, second| first.area == second.area) {
+            count_unverified_segments(epochs.iter_mut().flat_map(|it| &mut it.summary).collect());
+        }
         for coverage in &coverages {
             let (area, Some(value)) = (coverage.area, &coverage.summary) else {
                 continue;
@@ -154,7 +172,10 @@ impl AreaLogs {
             if prints_json {
                 write_json(output, &InArea { area, value })?;
             } else {
-                writeln!(output, "{}:", area.unwrap_or_default())?;
+                match value.epoch {
+                    0 => writeln!(output, "{}:", area.unwrap_or_default())?,
+                    epoch => writeln!(output, "{}, epoch {epoch}:", area.unwrap_or_default())?,
+                }
                 write_summary(output, value, self.implementation.name())?;
             }
         }

@@ -73,7 +73,7 @@ pub fn write_summary(
     if let count @ 1.. = summary.other_epoch_segment_count {
         writeln!(
             output,
-            "Not verified: {count} segments of other epochs, which need their own cluster files"
+            "Not verified: {count} segments of other epochs, which need their own --epoch or cluster file"
         )?;
     }
     Ok(())

@@ -84,7 +84,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             console,
         } => {
             let change = read_change_file(&file)?;
-            let mut console = console.connect(&config)?;
+            let mut console = console.connect(&mut config)?;
             download_changes(&mut console, &mut config)?;
             print_change(&config, &change, &file, &network)?;
             restrictions::check_ending_restrictions(
@@ -97,7 +97,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         }
         Action::ExportLayout { output } => export_layout(&config, &output)?,
         Action::Sync { console } => {
-            download_changes(&mut console.connect(&config)?, &mut config)?;
+            download_changes(&mut console.connect(&mut config)?, &mut config)?;
             writeln!(
                 io::stdout(),
                 "Configuration {} is in force.",

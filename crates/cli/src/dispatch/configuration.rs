@@ -62,6 +62,15 @@ impl KnownConfiguration {
         })
     }
 
+    /// Starts again if the session of `console` is in a later epoch, and returns whether it is.
+    pub fn adopt_epoch(&mut self, console: &mut Console, action: &Action) -> Result<bool> {
+        let Some(config) = console.later_config.take() else {
+            return Ok(false);
+        };
+        *self = Self::load(config.initial().clone(), action)?;
+        Ok(true)
+    }
+
     pub fn get_config(&self) -> &ClusterConfig {
         &self.config
     }

@@ -138,6 +138,10 @@ fn connect_and_plan(
         (Err(error), Err(cause)) => return Err(error.context(format!("{cause:#}"))),
         (console, _) => console?,
     };
+    let local_plan = match known.adopt_epoch(&mut console, action)? {
+        true => action.create_plan(known.get_layout()),
+        false => local_plan,
+    };
     let is_known_stop = matches!(action, Action::Stop(_)) && local_plan.is_ok();
     let has_changed = action.needs_layout()
         && !is_known_stop

@@ -29,7 +29,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let mut config = arguments.cluster.load_config()?;
-    let mut console = arguments.console.connect(&config)?;
+    let mut console = arguments.console.connect(&mut config)?;
     console.follow_changes(&mut config)?;
     let (roster, layout) = (config.roster, config.load_layout()?);
     let devices = console.client.list_devices(console.timeout)?;

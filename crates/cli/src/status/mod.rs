@@ -70,6 +70,11 @@ fn is_margin_unknown(summary: &ClusterSummary) -> bool {
 
 fn fetch_summary(mut config: ClusterConfig, timeout: Duration) -> ClusterSummary {
     let mut summary = ClusterSummary::fetch(&config, timeout, None);
+    if (summary.replicas.iter()).any(|replica| replica.status.is_none())
+        && let Some(later) = crate::adoption::fetch_later_epoch(&config)
+    {
+        return fetch_summary(later, timeout);
+    }
     if follow_links(&mut config, &summary) {
         summary = ClusterSummary::fetch(&config, timeout, None);
     }

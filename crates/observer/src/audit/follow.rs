@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use vumara_execution::StateMachine;
 use vumara_protocol::{BatchId, SnapshotImage};
 
@@ -33,13 +33,13 @@ struct Follower<'a, Visit> {
 }
 
 impl AuditLog {
-    /// Passes each change from `start` on to `visit`, until that fails, or the epoch has ended. A
-    /// [`FeedChange::Progress`] precedes every wait for the observer.
+    /// Passes each change from `start` on to `visit`, until that fails, or the epoch has ended. It
+    /// then returns the log's next epoch. A [`FeedChange::Progress`] precedes every wait for the observer.
     pub fn follow_changes(
         &self,
         start: FeedStart,
         visit: impl FnMut(&FeedLine) -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<u32> {
         self.check_fork()?;
         let first_height = match start {
             FeedStart::End => None,
@@ -81,12 +81,7 @@ impl AuditLog {
                 }
                 Some(file) => {
                     follower.report_progress()?;
-                    bail!(
-                        "epoch={} has ended, and the log continues in epoch={}: follow that with its \
-                         cluster file, and without --from-height",
-                        self.config.epoch,
-                        file.epoch
-                    );
+                    return Ok(file.epoch);
                 }
                 None => {
                     follower.report_progress()?;

@@ -45,6 +45,8 @@ pub enum Step<'a> {
 /// What a replay has verified.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct ReplaySummary {
+    /// The epoch of the segments.
+    pub epoch: u32,
     /// The segments read.
     pub segment_count: usize,
     /// The batch of the first snapshot.
@@ -80,7 +82,7 @@ pub struct ReplaySummary {
     pub incomplete_byte_count: u64,
     /// Files of damaged bytes that an observer cut from a segment when it started.
     pub discarded_files: Vec<PathBuf>,
-    /// The segments of other epochs, which need the cluster files of those epochs.
+    /// The segments of other epochs.
     pub other_epoch_segment_count: usize,
 }
 
@@ -297,6 +299,7 @@ impl AuditLog {
         let mut state = self.restore_state(&image)?;
         visit(Step::Restored(&state))?;
         let mut summary = ReplaySummary {
+            epoch: self.config.epoch,
             first_batch: state.last_batch(),
             other_epoch_segment_count: self.other_epoch_segment_count,
             gaps: Vec::from_iter(self.initial_gap.filter(|_| first_index == 0)),

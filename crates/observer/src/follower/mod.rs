@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use vumara_config::{ClusterConfig, ObserverKeys};
 use vumara_consensus::Limits;
 use vumara_consensus::message::{Request, Response};
-use vumara_protocol::{BatchId, MATCH_QUORUM, REPLICA_COUNT, ReplicaId, SnapshotImage};
+use vumara_protocol::{BatchId, Checkpoint, MATCH_QUORUM, REPLICA_COUNT, ReplicaId, SnapshotImage};
 use vumara_service::Shutdown;
 use vumara_service::follower::BACKLOG_BYTES;
 
@@ -47,6 +47,8 @@ pub struct Follower {
     /// A segment that starts at or above this height has every link of `keys` in its snapshot.
     link_height: u64,
     log: LogWriter,
+    /// The epoch's genesis, if no file beside the cluster file has it, as after an adopted recovery.
+    missing_genesis: Option<Checkpoint>,
     sources: Sources,
     snapshots: SnapshotFetcher,
     /// The last checkpoint that was compared with the log.
@@ -69,6 +71,8 @@ impl Follower {
         Ok(Self {
             keys: ReplicaKeys::new(config),
             link_height: 0,
+            missing_genesis: (log.position().end.is_none() && config.load_genesis().is_err())
+                .then_some(config.genesis),
             log,
             sources: Sources::start(config, keys).context("cannot start the source threads")?,
             snapshots: SnapshotFetcher::new(),
@@ -123,9 +127,7 @@ impl Follower {
         if Instant::now() >= self.request_due_at {
             self.request_batches();
         }
-        if let Some(heights) = self.get_needed_snapshot_heights()
-            && let Some((start, image)) = self.snapshots.poll_snapshot(&mut self.sources, heights)
-        {
+        if let Some((start, image)) = self.poll_snapshot() {
             if !self.follow_snapshot_keys(&image) {
                 return Ok(None);
             }
@@ -140,6 +142,7 @@ impl Follower {
                 return Ok(Some(evidence));
             }
             self.log.start_segment(start, &image)?;
+            self.missing_genesis = None;
             self.record_progress();
             self.request_batches();
         }
@@ -162,6 +165,15 @@ impl Follower {
             Err(error) => self.sources.reject_response(replica, &error),
         }
         Ok(None)
+    }
+
+    /// Returns the snapshot with which the next segment should start, once it is downloaded.
+    fn poll_snapshot(&mut self) -> Option<(CertifiedCheckpoint, SnapshotImage)> {
+        match (self.get_needed_snapshot_heights(), self.missing_genesis) {
+            (Some(heights), _) => self.snapshots.poll_snapshot(&mut self.sources, heights),
+            (None, Some(genesis)) => self.snapshots.poll_genesis(&mut self.sources, genesis),
+            (None, None) => None,
+        }
     }
 
     /// Takes the keys of `image`, and returns whether a segment should still start there. A replica that
@@ -286,6 +298,9 @@ impl Follower {
         let is_pruned = retained_height > last_batch.height + 1;
         if batches.is_empty() && !is_pruned {
             self.empty_responses = (self.empty_responses.0.saturating_add(1), now);
+        }
+        if self.missing_genesis.is_some() && !batches.is_empty() {
+            return Ok(None);
         }
         let mut partial = std::mem::take(&mut self.partial_runs[replica.index()]);
         let mut run = None;

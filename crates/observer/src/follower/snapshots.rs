@@ -10,7 +10,7 @@ use vumara_consensus::message::{Request, Response};
 use vumara_consensus::timing::VOTE_LIFETIME;
 use vumara_consensus::transfer::SnapshotTransfer;
 use vumara_protocol::{
-    CheckpointVote, Cluster, MATCH_QUORUM, REPLICA_COUNT, ReplicaId, SnapshotImage,
+    Checkpoint, CheckpointVote, Cluster, MATCH_QUORUM, REPLICA_COUNT, ReplicaId, SnapshotImage,
 };
 
 use super::sources::Sources;
@@ -65,6 +65,31 @@ impl SnapshotFetcher {
             let transfer = SnapshotTransfer::new(now, start.checkpoint);
             self.transfer = Some((start, transfer));
         }
+        self.poll_transfer(now, sources)
+    }
+
+    /// Like [`Self::poll_snapshot`], for the `genesis` that the cluster file names. Replicas keep it.
+    pub fn poll_genesis(
+        &mut self,
+        sources: &mut Sources,
+        genesis: Checkpoint,
+    ) -> Option<(CertifiedCheckpoint, SnapshotImage)> {
+        let now = self.read_clock();
+        if (self.transfer.as_ref()).is_none_or(|(start, _)| start.checkpoint != genesis) {
+            let start = CertifiedCheckpoint {
+                checkpoint: genesis,
+                signatures: Vec::new(),
+            };
+            self.transfer = Some((start, SnapshotTransfer::new(now, genesis)));
+        }
+        self.poll_transfer(now, sources)
+    }
+
+    fn poll_transfer(
+        &mut self,
+        now: Micros,
+        sources: &mut Sources,
+    ) -> Option<(CertifiedCheckpoint, SnapshotImage)> {
         let (_, transfer) = self.transfer.as_mut()?;
         for (replica, request) in transfer.poll_requests(now, sources.list_usable()) {
             sources.send_request(replica, request);

@@ -59,7 +59,7 @@ pub fn serve_area<'a>(
     };
     let opened = match selection {
         Some(selection) => open_for_selection(order, &mut files, selection, &mut report),
-        None => open_for_action(order, &files, &mut report),
+        None => open_for_action(order, &mut files, &mut report),
     };
     let result = opened.and_then(|opened| {
         let (Some((session, action)), Ok(known)) = (opened, &mut files.known) else {
@@ -83,11 +83,12 @@ pub fn serve_area<'a>(
 
 fn open_session(
     order: &NetworkOrder<'_>,
-    files: &AreaFiles<'_>,
+    files: &mut AreaFiles<'_>,
     console: &ConsoleArguments,
 ) -> Result<Session> {
-    let known = (files.known.as_ref()).map_err(|error| anyhow::anyhow!("{error:#}"))?;
+    let known = (files.known.as_mut()).map_err(|error| anyhow::anyhow!("{error:#}"))?;
     let mut console = console.connect_backdated(known.get_config(), order.started_us)?;
+    known.adopt_epoch(&mut console, &order.action)?;
     console.timeout = Duration::from_secs(order.arguments.console.timeout_s);
     Ok(Session::new(console))
 }
@@ -95,7 +96,7 @@ fn open_session(
 /// Returns a session and the area's part of an action that names no block, if it has one.
 fn open_for_action(
     order: &NetworkOrder<'_>,
-    files: &AreaFiles<'_>,
+    files: &mut AreaFiles<'_>,
     report: &mut AreaReport<'_>,
 ) -> Result<Option<(Session, Action)>> {
     let mut action = order.action.clone();
@@ -123,7 +124,10 @@ fn open_for_action(
         }
         return Ok(None);
     };
-    Ok(Some((open_session(order, files, console)?, action)))
+    Ok(Some((
+        open_session(order, files, &console.clone())?,
+        action,
+    )))
 }
 
 /// Whether `action` concerns only the areas in which the dispatcher has full authority.

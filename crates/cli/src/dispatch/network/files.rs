@@ -43,7 +43,10 @@ pub fn load_areas<'a>(
         let known = (entry
             .load_initial_cluster(&listing.path)
             .map_err(Into::into))
-        .and_then(|config| KnownConfiguration::load(config, action));
+        .and_then(|mut config| {
+            config.adopt_stored_statements(&config.get_link_directory());
+            KnownConfiguration::load(config, action)
+        });
         let config = known.as_ref().ok().map(KnownConfiguration::get_config);
         let credentials = find_keys(listing, entry, console)
             .map(|(path, keys)| identify_dispatcher(console, config, path, &keys));

@@ -1,0 +1,18 @@
+//! Lets a command whose files are from before a recovery continue in the new epoch.
+
+use std::time::Duration;
+
+use vumara_config::ClusterConfig;
+use vumara_service::{fetch_later_statements, store_statements};
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Asks the replicas for a later epoch. If there is one, stores its manifest in the link directory, and
+/// returns its configuration.
+pub fn fetch_later_epoch(config: &ClusterConfig) -> Option<ClusterConfig> {
+    let statements = fetch_later_statements(config, FETCH_TIMEOUT);
+    if let Err(error) = store_statements(&config.get_link_directory(), &statements) {
+        print_diagnostic!("warning: the next command would trust the previous epoch: {error}");
+    }
+    (config.follow_statements(&statements)).filter(|next| next.epoch > config.epoch)
+}
