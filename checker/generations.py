@@ -8,9 +8,12 @@ import numpy as np
 from .model import INFINITY, RANK_BITS, Kind, Operation, Outcome, Report
 from .order import Order
 
+# No key of this generation is valid.
+FINAL_GENERATION = 2**16 - 1
+
 
 class Rotation(NamedTuple):
-    """An open with a generation above 0. If it succeeds, the previous one is revoked."""
+    """An open with a generation above 0. If it succeeds, the earlier ones are revoked."""
 
     generation: int
     earliest_height: int
@@ -55,7 +58,7 @@ def check_generations(
     rotations: dict[int, list[Rotation]],
     report: Report,
 ) -> None:
-    """Checks that an input is answered under the current keys, or is an open under the next."""
+    """Checks that an input is answered under the current keys, or is an open under later ones."""
     answers = order.history.answers
     is_refused = answers.outcome == Outcome.KEYS_REVOKED
     is_changed = np.isin(answers.device, [*revocations, *rotations]) | (answers.generation > 0)
@@ -71,8 +74,9 @@ def check_generations(
             if not is_open or each.generation != generation or each.earliest_height < height
         ]
         lowest, highest = bound_generation(revocations.get(device, []), others, height)
+        last = FINAL_GENERATION - 1 if is_open else highest
         subject = f"device={device} height={height}: generation={generation}"
-        if is_revoked and highest <= generation <= lowest + 1:
+        if is_revoked and highest <= generation < FINAL_GENERATION:
             report.add_violation("justification", f"{subject} was not revoked")
-        elif not is_revoked and not lowest <= generation <= highest + is_open:
+        elif not is_revoked and not lowest <= generation <= last:
             report.add_violation("durability", f"{subject} is not the current one")

@@ -161,7 +161,7 @@ def refuse_next_keys(history: HistoryBuilder, is_faulty: bool) -> None:
 
 
 def skip_generation(history: HistoryBuilder, is_faulty: bool) -> None:
-    history.switch_keys(3, 2 if is_faulty else 1)
+    history.switch_keys(3, 2**16 - 1 if is_faulty else 2)
     history.open_session(3)
 
 

@@ -25,11 +25,9 @@ fn run_recovery(data: &[u8]) -> String {
         write_file(path, NAMES[usize::from(selector) % NAMES.len()], bytes);
     }
     let options = RecoveryOptions {
-        addresses: Default::default(),
         survivors: vec![path.to_owned()],
-        epoch: None,
-        audit_tail: None,
         accepts_data_loss: true,
+        ..RecoveryOptions::default()
     };
     recover_cluster(&config, &options, path)
         .unwrap_err()

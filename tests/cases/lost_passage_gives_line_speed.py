@@ -2,8 +2,8 @@
 
 Trigger: a passage admits train 0 to occupied B2, and a permit admits train 2 to B6, whose sensor
 has failed. Train 1 enters occupied B4 by a passage. The recovery loses these commands, and the
-grant of B4. The operator gives new passages only if docs/operations.md mentions `permit-passage`,
-and has train 1 deregister before or after that, in the manual's order. Needs `--source`.
+grant of B4. The operator gives new passages only if `vumara recover` prints `permit-passage`,
+and has train 1 deregister before or after that, in the printed order.
 """
 
 from devices_support import DISTURBED, OCCUPIED, SensorGateway, confirm_command, request_path
@@ -31,9 +31,9 @@ def run_old_epoch(cluster, states):
         request_path(client, trains[1], [6, 8], TIMEOUT_S)
 
 
-def follow_manual(cluster, manual, client, misplaced_train):
-    steps = [step for step in ("deregister", "`permit-passage`") if step in manual]
-    for step in sorted(steps, key=manual.index):
+def follow_report(cluster, report, client, misplaced_train):
+    steps = [step for step in ("deregister", "permit-passage") if step in report]
+    for step in sorted(steps, key=report.index):
         if step == "deregister":
             misplaced_train.send_move([])
             client.wait_for_answers(misplaced_train, timeout_s=TIMEOUT_S)
@@ -43,17 +43,15 @@ def follow_manual(cluster, manual, client, misplaced_train):
 
 
 def check_trains_stay_on_sight(arguments):
-    assert arguments.source, "--source is required"
-    manual = (arguments.source / "docs" / "operations.md").read_text()
     with Cluster(arguments) as cluster:
         cluster.start_observer()
         cluster.start_replicas()
         states = {1: OCCUPIED, 2: CLEAR, 3: OCCUPIED, 4: OCCUPIED, 5: OCCUPIED, 6: CLEAR}
         run_old_epoch(cluster, states)
-        recover_from_audit_log(cluster)
+        report = recover_from_audit_log(cluster)
         with SensorGateway(cluster.directory, states), cluster.connect_client() as client:
             trains = [client.add_train(index) for index in PATHS]
-            follow_manual(cluster, manual, client, trains[1])
+            follow_report(cluster, report, client, trains[1])
             trains[1].send_registration([8])
             client.wait_for_answers(trains[1], timeout_s=TIMEOUT_S)
             lift_recovery_stop(cluster)

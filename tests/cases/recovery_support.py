@@ -78,15 +78,11 @@ def recover_cluster(cluster: Cluster, survivor_indexes, *options) -> subprocess.
 
 
 def install_epoch(cluster: Cluster) -> None:
-    """Perform steps 3 and 4 of the recovery procedure, without starting any process."""
-    directory, output_directory = cluster.directory, cluster.directory / "epoch-1"
+    """Install `epoch-1` for all replicas and as the public files, without starting any process."""
     for index in range(REPLICA_COUNT):
         run_machine_step(cluster, index, "install", f"epoch-1/replica-{index}")
-    (directory / "epoch-0").mkdir()
-    for name in ("cluster.toml", "layout.bin", "genesis.snapshot"):
-        shutil.copy2(directory / name, directory / "epoch-0")
-    for name in ("genesis.snapshot", "cluster.toml"):
-        (output_directory / name).rename(directory / name)
+    result = cluster.run("recover", "install", "--cluster=cluster.toml", "epoch-1")
+    assert result.returncode == 0, result.stderr
 
 
 def lift_recovery_stop(cluster: Cluster) -> None:
@@ -108,7 +104,7 @@ def stop_observer_at_height(cluster: Cluster, height: int) -> None:
 
 
 def recover_from_audit_log(cluster: Cluster) -> str:
-    """Perform steps 1 to 4 of the recovery procedure without survivors. Returns the report."""
+    """Perform steps 1 to 3 of the recovery procedure without survivors. Returns the report."""
     result = recover_cluster(cluster, [], "--audit-log=audit", "--accept-data-loss")
     assert result.returncode == 0, result.stderr
     install_epoch(cluster)

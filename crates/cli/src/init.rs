@@ -319,6 +319,14 @@ fn print_instructions(
         output,
         "On each console, set VUMARA_DISPATCHER_KEYS to the path of its file."
     )?;
+    writeln!(
+        output,
+        "\nGive each recovery key to a different person, to keep offline: any 2 can replace the cluster's history."
+    )?;
+    for index in 0..vumara_protocol::RECOVERY_KEY_COUNT {
+        let file = directory.get_recovery_key_file(index);
+        writeln!(output, "  Move {} to holder {index}", file.display())?;
+    }
     let provisioning_file = directory.get_provisioning_file();
     writeln!(
         output,

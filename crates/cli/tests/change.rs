@@ -418,19 +418,7 @@ fn recovery_carries_a_split_and_a_new_key_into_the_next_epoch() {
         &format!("vumara recover --output epoch-1 {survivors}"),
         0,
     );
-    fs::create_dir(root.join("epoch-0")).unwrap();
-    for entry in fs::read_dir(root.join("epoch-1")).unwrap() {
-        let name = entry.unwrap().file_name();
-        let (old, current) = (root.join("epoch-0").join(&name), root.join(&name));
-        _ = fs::rename(&current, &old);
-        fs::rename(root.join("epoch-1").join(&name), &current).unwrap();
-        for file in ["replica.toml", "replica.key"]
-            .iter()
-            .filter(|_| current.is_dir())
-        {
-            fs::copy(old.join(file), current.join(file)).unwrap();
-        }
-    }
+    support::install_epoch(&root, "epoch-1");
     cluster.config = ClusterConfig::load(&root).unwrap();
     cluster.start_replicas(2..7);
     for id in [7, 8] {

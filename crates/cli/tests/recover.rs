@@ -53,8 +53,7 @@ fn run_recover(cluster: &LocalCluster, survivors: &[usize], options: &[&str]) ->
     run_vumara(&cluster.directory.0, arguments)
 }
 
-/// Recovers, moves the old files to `epoch-N`, and runs each replica in its new directory, which has
-/// a generated signing key.
+/// Recovers from plain data directories, copies the old replicas to `epoch-N`, and installs the new epoch.
 fn install_next_epoch(cluster: &mut LocalCluster, survivors: &[usize]) -> Output {
     install_next_epoch_accepting(cluster, survivors, survivors.len() < 3)
 }
@@ -78,21 +77,12 @@ fn install_next_epoch_with_options(
     let output = run_recover(cluster, survivors, &options);
     assert!(output.status.success(), "{output:?}");
     let root = &cluster.directory.0;
-    let (old, new) = (
-        root.join(format!("epoch-{}", cluster.config.epoch)),
-        root.join(name),
-    );
+    let old = root.join(format!("epoch-{}", cluster.config.epoch));
     fs::create_dir(&old).unwrap();
-    for entry in fs::read_dir(&new).unwrap() {
-        let name = entry.unwrap().file_name();
-        fs::rename(root.join(&name), old.join(&name)).unwrap();
-        fs::rename(new.join(&name), root.join(&name)).unwrap();
-        if root.join(&name).is_dir() {
-            for file in ["replica.toml", "replica.key"] {
-                fs::copy(old.join(&name).join(file), root.join(&name).join(file)).unwrap();
-            }
-        }
+    for replica in (0..7).map(|index| format!("replica-{index}")) {
+        support::copy_directory(&root.join(&replica), &old.join(&replica));
     }
+    support::install_epoch(root, &name);
     cluster.config = ClusterConfig::load(root).unwrap();
     output
 }
@@ -173,13 +163,16 @@ fn saved_grants_and_closures_survive_4_lost_disks_and_trains_stop_until_2_dispat
         &["epoch=0"],
     );
 
-    let old_service = ServiceConfig::from(&cluster.config);
+    let old_service = ServiceConfig::from(&ClusterConfig {
+        recovery_keys: None,
+        ..cluster.config.clone()
+    });
     let old_files = [4, 5, 6].map(|index| read_files(&cluster.get_replica_path(index, "data")));
     assert!(
         run_recover(
             &cluster,
             &[4, 5, 6],
-            &["--output=trial", "--accept-data-loss"]
+            &["--output=trial", "--accept-data-loss", "--unsigned"]
         )
         .status
         .success()
@@ -230,7 +223,7 @@ fn saved_grants_and_closures_survive_4_lost_disks_and_trains_stop_until_2_dispat
     )
     .unwrap();
     wait_until(
-        "a train with the old cluster file is told of epoch=1",
+        "a train with an old cluster file without recovery keys is told of epoch=1",
         || {
             let result = TrainClient::connect(
                 &old_service,
@@ -352,10 +345,25 @@ fn a_replica_or_a_data_directory_of_the_old_epoch_is_refused() {
         vumara_server::fetch_status(cluster.config.replicas[index].addresses.http, TIMEOUT).unwrap()
     };
     assert!((0..6).all(|index| !fetch_status(index).node.peers[6].is_live));
-    let old_status = fetch_status(6);
-    assert!(
-        !old_status.is_ready && old_status.node.final_height <= cluster.config.genesis.batch.height
-    );
+
+    // It finds the manifest at its peers, stops for good, and serves it, also after a restart.
+    let old_directory = ClusterDirectory(cluster.directory.0.join("epoch-0"));
+    let old_state = vumara_protocol::RecoveryState {
+        epoch: 0,
+        ..cluster.config.to_recovery_state().unwrap()
+    };
+    let addresses = cluster.config.replicas[6].addresses;
+    let wait_for_standby = || {
+        wait_until("the old replica serves only the manifest", || {
+            vumara_service::fetch_statements(addresses.device, &mut { old_state }).len() == 1
+                && vumara_server::fetch_status(addresses.http, TIMEOUT).is_err()
+        });
+    };
+    wait_for_standby();
+    kill_replicas(&mut cluster);
+    cluster.directory = old_directory;
+    cluster.spawn_replica(6);
+    wait_for_standby();
 }
 
 fn wait_for_progress(generator: &mut LoadGenerator, is_done: impl Fn(&Progress) -> bool) {
@@ -371,7 +379,14 @@ fn the_history_of_a_railway_keeps_every_promise_across_a_recovery_under_load() {
         sensor_count: 200,
         ..Default::default()
     };
-    let mut cluster = LocalCluster::create_with_layout(generate_layout(&sizes).unwrap(), 12);
+    // These set how long the recovery fences the blocks.
+    let parameters = vumara_authority::Parameters {
+        permission_lifetime_ms: 5_000,
+        removal_wait_ms: 6_000,
+        ..Default::default()
+    };
+    let mut cluster =
+        LocalCluster::create_with_parameters(generate_layout(&sizes).unwrap(), 12, parameters);
     let (config, directory) = (&cluster.config, &cluster.directory);
     let history_directory = directory.0.join("history");
     let load = LoadConfig {
@@ -513,18 +528,15 @@ fn an_audit_log_that_is_newer_than_every_disk_is_recovered_by_the_documented_com
         &run_recover(&cluster, &[], &options),
         &["survivor_count=0", "--accept-data-loss"],
     );
-    options.push("--accept-data-loss");
+    options.extend(["--accept-data-loss", "--unsigned"]);
     let output = run_recover(&cluster, &[], &options);
     assert!(output.status.success(), "{output:?}");
 
     // Replica 0 has lost its machine, with its key file.
     fs::remove_dir_all(cluster.get_replica_path(0, "")).unwrap();
-    fs::create_dir(cluster.get_replica_path(0, "")).unwrap();
     (1..7).for_each(|index| run_documented_commands(&cluster, "recover collect", index));
     run_documented_commands(&cluster, "recover --cluster", 0);
-    run_documented_commands(&cluster, "renew-replica", 0);
-    (0..7).for_each(|index| run_documented_commands(&cluster, "recover install", index));
-    run_documented_commands(&cluster, "mkdir epoch-0", 0);
+    (0..7).for_each(|index| run_documented_commands(&cluster, "recover install --config", index));
     cluster.config = ClusterConfig::load(&cluster.directory.0).unwrap();
     cluster.start_replicas(0..7);
     let train = vumara_authority::TrainId(0);

@@ -98,6 +98,19 @@ fn check_recovery(config: &ClusterConfig, data_directory: &Path, snapshot: &Snap
     };
     let directory = tempfile::tempdir().unwrap();
     copy_directory(data_directory, &directory.path().join("data"));
+    // The fixture has no secrets, and a recovery writes its key records beside the cluster file.
+    let copy = ClusterDirectory(directory.path().to_owned());
+    for name in [
+        ClusterDirectory::CLUSTER_FILE,
+        ClusterDirectory::LAYOUT_FILE,
+    ] {
+        fs::copy(config.path.with_file_name(name), copy.0.join(name)).unwrap();
+    }
+    let config = &ClusterConfig::load(&copy.0).unwrap();
+    let secret = vumara_protocol::MasterSecret(vumara_protocol::MacKey([1; 16]));
+    (vumara_config::ProvisioningKeys::new(config.cluster_id, [secret; 7], secret))
+        .save(&copy.get_provisioning_file())
+        .unwrap();
     let options = RecoveryOptions {
         survivors: vec![directory.path().join("data")],
         audit_tail: Some(tail),

@@ -16,6 +16,8 @@ impl ClusterDirectory {
     pub const CHANGES_FILE: &str = "changes.bin";
     /// The statements of the recovery keys, if there are any.
     pub const STATEMENTS_FILE: &str = "recovery.bin";
+    /// The public records of the provisioning file, once keys have been issued.
+    pub const KEY_RECORDS_FILE: &str = "key-records.toml";
     /// The snapshot that the epoch starts from.
     pub const GENESIS_FILE: &str = "genesis.snapshot";
 
@@ -27,6 +29,11 @@ impl ClusterDirectory {
     /// Returns the path of the [`crate::ProvisioningKeys`].
     pub fn get_provisioning_file(&self) -> PathBuf {
         self.0.join("provisioning.key")
+    }
+
+    /// Returns the path of the [`crate::RecoveryKey`] at `index`, until it is moved to its holder.
+    pub fn get_recovery_key_file(&self, index: usize) -> PathBuf {
+        self.0.join(format!("recovery-{index}.key"))
     }
 
     /// Returns the path of the first observer's [`crate::ObserverKeys`].

@@ -1,7 +1,7 @@
 use std::fmt::Display;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufWriter, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
@@ -205,4 +205,26 @@ pub fn write_toml(
 ) -> Result<(), ConfigError> {
     let text = toml::to_string_pretty(value).map_err(|error| ConfigError::new(path, error))?;
     create_file(path, visibility, |writer| writer.write_all(text.as_bytes()))
+}
+
+/// Creates or atomically replaces a TOML file.
+pub fn replace_toml(
+    path: &Path,
+    visibility: Visibility,
+    value: &impl Serialize,
+) -> Result<(), ConfigError> {
+    let text = toml::to_string_pretty(value).map_err(|error| ConfigError::new(path, error))?;
+    replace_file(path, visibility, |it| it.write_all(text.as_bytes()))
+}
+
+/// Waits for the lock of the file at `path`, which the previous holder may have replaced.
+pub(crate) fn lock_file(path: &Path) -> Result<File, ConfigError> {
+    let acquire_lock = || loop {
+        let file = File::open(path)?;
+        file.lock()?;
+        if file.metadata()?.ino() == fs::metadata(path)?.ino() {
+            return io::Result::Ok(file);
+        }
+    };
+    acquire_lock().map_err(|error| ConfigError::new(path, error))
 }

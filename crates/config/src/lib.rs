@@ -4,25 +4,27 @@ mod adoption;
 mod changes;
 mod cluster;
 mod directory;
-mod epoch_key;
 mod file;
+mod issued_generations;
 mod keys;
 mod network;
 mod observer;
 mod pinned_keys;
 mod prepare;
 mod provisioning;
+mod provisioning_file;
+mod recovery_key;
 mod statements;
 
 pub use adoption::StatementFile;
 pub use changes::{list_differences, read_published_changes};
 pub use cluster::{ChangeHistory, ClusterConfig, ReplicaEntry};
 pub use directory::ClusterDirectory;
-pub use epoch_key::{EpochKey, RefusedKeys};
 pub use file::{
     ConfigError, FORMAT_VERSION, FormatVersion, Visibility, create_file, read_toml, replace_file,
-    sync_parent_directory, write_toml,
+    replace_toml, sync_parent_directory, write_toml,
 };
+pub use issued_generations::IssuedGenerations;
 pub use keys::{ReplicaKeys, read_device_keys, write_device_keys};
 pub use network::{
     AreaEntry, NetworkConfig, NetworkDirectory, NetworkFile, NetworkListing, is_area_listing,
@@ -31,5 +33,7 @@ pub use network::{
 pub use observer::{ObserverKeys, derive_observer_key};
 pub use prepare::{read_change_file, write_change_file};
 pub use provisioning::{OBSERVER_DEVICE, ProvisioningKeys};
-pub use statements::{read_statements, write_statements};
+pub use provisioning_file::ProvisioningFile;
+pub use recovery_key::RecoveryKey;
+pub use statements::{StatementLog, read_statements, write_statements};
 pub use vumara_change::ReplicaAddresses;

@@ -3,7 +3,7 @@
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use vumara_protocol::{Digest, HashDomain, PublicKey, REPLICA_COUNT};
@@ -35,10 +35,15 @@ fn read_pinned_keys(path: &Path) -> Result<Option<PinnedKeys>, ConfigError> {
 }
 
 impl ClusterConfig {
+    /// Returns the file in which [`Self::pin_public_keys`] records the keys of `epoch`.
+    pub fn get_pinned_keys_file(directory: &Path, epoch: u32) -> PathBuf {
+        directory.join(format!("public-keys-{epoch}.toml"))
+    }
+
     /// Records this epoch's initial public keys in `directory`, which the caller has locked, or checks them
     /// against those that are recorded there.
     pub fn pin_public_keys(&self, directory: &Path) -> Result<(), ConfigError> {
-        let path = directory.join(format!("public-keys-{}.toml", self.epoch));
+        let path = Self::get_pinned_keys_file(directory, self.epoch);
         let public_keys = self.initial().get_public_keys();
         let Some(pinned) = read_pinned_keys(&path)? else {
             let temporary_path = path.with_extension("new");

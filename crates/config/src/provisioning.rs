@@ -6,7 +6,7 @@
 //! installed. A secret follows from its public key, so an older copy of the file derives the latter too.
 //! It takes all other records from [`KeyRecords`], which hold no secret and stay with the cluster file.
 
-use std::io::Write;
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -16,9 +16,11 @@ use vumara_protocol::{
     WrappedKey, WrappingKey,
 };
 
+use crate::file::replace_toml;
 use crate::keys::check_cluster_id;
 use crate::{
-    ClusterConfig, ConfigError, FormatVersion, ReplicaKeys, Visibility, read_toml, replace_file,
+    ClusterConfig, ConfigError, FormatVersion, IssuedGenerations, ReplicaKeys, Visibility,
+    read_toml,
 };
 
 /// An observer's keys are those of this identifier, which no roster reaches, in the generation
@@ -80,6 +82,15 @@ struct KeyRecords {
     /// The replica and public key of each renewal.
     renewals: Vec<(ReplicaId, PublicKey)>,
     issued_ranges: Vec<KeyRange>,
+    #[serde(default, skip_serializing_if = "IssuedGenerations::is_empty")]
+    issued_generations: IssuedGenerations,
+}
+
+fn append_range(message: &mut Vec<u8>, range: &KeyRange) {
+    message.extend(range.devices.start().to_le_bytes());
+    message.extend(range.devices.end().to_le_bytes());
+    message.extend(range.generations.start().to_le_bytes());
+    message.extend(range.generations.end().to_le_bytes());
 }
 
 impl KeyRecords {
@@ -90,33 +101,15 @@ impl KeyRecords {
             message.push(replica.index() as u8);
             message.extend(public_key.0);
         }
-        for KeyRange {
-            devices,
-            generations,
-        } in &self.issued_ranges
-        {
-            message.extend(
-                [devices.start(), devices.end()]
-                    .map(|it| it.to_le_bytes())
-                    .as_flattened(),
-            );
-            message.extend(
-                [generations.start(), generations.end()]
-                    .map(|it| it.to_le_bytes())
-                    .as_flattened(),
-            );
+        (self.issued_ranges.iter()).for_each(|range| append_range(&mut message, range));
+        if !self.issued_generations.is_empty() {
+            message.extend((self.issued_ranges.len() as u64).to_le_bytes());
+            for range in Vec::from(self.issued_generations.clone()) {
+                append_range(&mut message, &range);
+            }
         }
         KEY_RECORDS_DOMAIN.hash_bytes(&message)
     }
-}
-
-fn replace_toml(
-    path: &Path,
-    visibility: Visibility,
-    value: &impl Serialize,
-) -> Result<(), ConfigError> {
-    let text = toml::to_string_pretty(value).map_err(|error| ConfigError::new(path, error))?;
-    replace_file(path, visibility, |it| it.write_all(text.as_bytes()))
 }
 
 /// The secrets from which any device's keys follow (`provisioning.key`). No replica needs this file.
@@ -143,6 +136,9 @@ pub struct ProvisioningKeys {
     issued_ranges: Vec<KeyRange>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     renewals: Vec<Renewal>,
+    /// What a recovery knows about revocations that it has lost.
+    #[serde(default, skip_serializing_if = "IssuedGenerations::is_empty")]
+    pub issued_generations: IssuedGenerations,
 }
 
 impl ProvisioningKeys {
@@ -161,6 +157,7 @@ impl ProvisioningKeys {
             legacy_link_count: 0,
             issued_ranges: Vec::new(),
             renewals: Vec::new(),
+            issued_generations: IssuedGenerations::default(),
         }
     }
 
@@ -186,6 +183,7 @@ impl ProvisioningKeys {
             check_value: Digest::default(),
             renewals: (self.renewals.iter().map(|it| (it.replica, it.public_key))).collect(),
             issued_ranges: self.issued_ranges.clone(),
+            issued_generations: self.issued_generations.clone(),
         };
         records.check_value = records.compute_check_value(wrapping_secret);
         replace_toml(path, Visibility::Public, &records)
@@ -211,6 +209,9 @@ impl ProvisioningKeys {
             if self.renewals.iter().all(|it| it.public_key != public_key) {
                 (self.renewals).push(Renewal::derive(&secret, replica, public_key));
             }
+        }
+        for (device, range) in records.issued_generations.iter_ranges() {
+            self.issued_generations.raise_range(device, range);
         }
         records
             .issued_ranges
@@ -333,6 +334,35 @@ impl ProvisioningKeys {
         replica: ReplicaId,
         signing_seed: [u8; 32],
     ) -> ReplicaKeys {
+        (self.renew_replicas(config, &[(replica, signing_seed)].into())).remove(0)
+    }
+
+    /// Like [`Self::renew_replica`] for each of `signing_seeds`, in parallel.
+    pub fn renew_replicas(
+        &mut self,
+        config: &ClusterConfig,
+        signing_seeds: &BTreeMap<ReplicaId, [u8; 32]>,
+    ) -> Vec<ReplicaKeys> {
+        let (renewals, key_files): (Vec<_>, _) = std::thread::scope(|scope| {
+            let keys = &*self;
+            let threads = Vec::from_iter(signing_seeds.iter().map(|(&replica, &seed)| {
+                scope.spawn(move || keys.create_renewal(config, replica, seed))
+            }));
+            (threads
+                .into_iter()
+                .map(|it| it.join().expect("the wrapping secret exists")))
+            .unzip()
+        });
+        self.renewals.extend(renewals);
+        key_files
+    }
+
+    fn create_renewal(
+        &self,
+        config: &ClusterConfig,
+        replica: ReplicaId,
+        signing_seed: [u8; 32],
+    ) -> (Renewal, ReplicaKeys) {
         let wrapping_secret = (self.wrapping_secret).expect("ensure_wrapping_secret() was called");
         let public_key = SigningKey::from_seed(signing_seed).public_key();
         let renewal = Renewal::derive(&wrapping_secret, replica, public_key);
@@ -345,7 +375,6 @@ impl ProvisioningKeys {
         };
         // An observer is in no roster, but its keys do not depend on the epoch as an added device's do.
         let (wrap_device_key, wrap_observer_key) = (create_wrapper(&epochs), create_wrapper(&[]));
-        self.renewals.push(renewal);
         let observers = KeyRange {
             devices: OBSERVER_DEVICE.0..=OBSERVER_DEVICE.0,
             generations: 0..=u16::MAX,
@@ -358,11 +387,12 @@ impl ProvisioningKeys {
                 _ => wrap_device_key(device, generation),
             },
         );
-        ReplicaKeys {
+        let keys = ReplicaKeys {
             format_version: FormatVersion,
             signing_seed,
             master_secret,
             key_table,
-        }
+        };
+        (renewal, keys)
     }
 }

@@ -5,10 +5,10 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use vumara_protocol::{
-    RecoveryState, RecoveryStatement, ReplicaId, SignedStatement, StatementContent,
+    RECOVERY_QUORUM, RecoveryState, RecoveryStatement, ReplicaId, SignedStatement, StatementContent,
 };
 
-use crate::{ClusterConfig, ConfigError, Visibility, replace_file};
+use crate::{ClusterConfig, ClusterDirectory, ConfigError, Visibility, replace_file};
 
 /// The magic and the format version. A Borsh list follows, with one byte string per statement.
 const PREAMBLE: &[u8] = b"VUMARARC\x01\0\0\0";
@@ -32,6 +32,86 @@ pub fn write_statements(path: &Path, statements: &[SignedStatement]) -> Result<(
         let encodings = Vec::from_iter(statements.iter().map(SignedStatement::encode));
         borsh::to_writer(writer, &encodings)
     })
+}
+
+/// The statements that lead to a cluster file, and the verified ones that follow it.
+#[derive(Clone, Debug)]
+pub struct StatementLog {
+    initial: RecoveryState,
+    state: RecoveryState,
+    statements: Vec<SignedStatement>,
+}
+
+/// Sorts in the order of acceptance. Statements with equal keys exclude each other.
+fn get_sort_key(signed: &SignedStatement) -> (u32, u64) {
+    let statement = &signed.statement;
+    let manifest_epoch = statement.get_manifest().map(|_| statement.epoch.into());
+    (statement.key_set, manifest_epoch.unwrap_or(u64::MAX))
+}
+
+impl StatementLog {
+    /// Creates an empty log for the cluster file that has `state`.
+    pub fn new(state: RecoveryState) -> Self {
+        Self {
+            initial: state,
+            state,
+            statements: Vec::new(),
+        }
+    }
+
+    /// Returns the log of `config` with the file beside it, or `None` if it has no recovery keys.
+    pub fn load(config: &ClusterConfig) -> Result<Option<Self>, ConfigError> {
+        let Some(mut log) = config.to_recovery_state().map(Self::new) else {
+            return Ok(None);
+        };
+        let path = (config.path).with_file_name(ClusterDirectory::STATEMENTS_FILE);
+        log.add_stored(read_statements(&path)?);
+        Ok(Some(log))
+    }
+
+    /// The state after all statements.
+    pub fn state(&self) -> RecoveryState {
+        self.state
+    }
+
+    /// In the order in which a reader accepts them.
+    pub fn statements(&self) -> &[SignedStatement] {
+        &self.statements
+    }
+
+    /// Adds those of `candidates`, in any order, that advance the state. Returns whether any did.
+    pub fn add_verified(&mut self, mut candidates: Vec<SignedStatement>) -> bool {
+        let count = self.statements.len();
+        candidates.sort_by_key(get_sort_key);
+        for signed in candidates {
+            if let Ok(next) = self.state.verify_statement(&signed) {
+                self.state = next;
+                self.statements.push(signed);
+            }
+        }
+        self.statements.len() > count
+    }
+
+    /// Like [`Self::add_verified`], for a trusted file. It also keeps the statements that precede
+    /// the cluster file, which only a reader with an older one can verify.
+    pub fn add_stored(&mut self, candidates: Vec<SignedStatement>) {
+        let initial = self.initial;
+        let is_earlier = |signed: &SignedStatement| {
+            let (statement, keys) = (&signed.statement, &initial.keys);
+            let signer_count = match statement.key_set < keys.key_set {
+                true => signed.signatures.len(),
+                false => signed.count_signers(keys),
+            };
+            statement.cluster_id == initial.cluster_id
+                && get_sort_key(signed) <= (keys.key_set, initial.epoch.into())
+                && signer_count >= RECOVERY_QUORUM
+        };
+        let (earlier, later): (Vec<_>, _) = candidates.into_iter().partition(is_earlier);
+        self.add_verified(later);
+        self.statements.extend(earlier);
+        self.statements.sort_by_key(get_sort_key);
+        self.statements.dedup_by_key(|signed| get_sort_key(signed));
+    }
 }
 
 impl ClusterConfig {

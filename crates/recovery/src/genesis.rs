@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use vumara_authority::{Configuration, Recovery, Restriction, RestrictionId, TrainId};
+use vumara_authority::{BlockId, Configuration, Recovery, Restriction, RestrictionId, TrainId};
 use vumara_change::ChangeLog;
 use vumara_consensus::BatchChain;
 use vumara_execution::{Implementation, StateMachine, replace_snapshot_changes};
-use vumara_protocol::{Cluster, SnapshotImage};
+use vumara_protocol::{Cluster, DeviceId, SnapshotImage};
 
 /// Stops the held blocks on which a train keeps a permit or passage although batches may be lost.
 ///
@@ -19,6 +19,8 @@ pub struct OnSightStop {
     pub train: TrainId,
     /// The `StopBlocks` restriction.
     pub id: RestrictionId,
+    /// Its blocks.
+    pub blocks: Vec<BlockId>,
 }
 
 /// What stops the trains at the start of an epoch. Lifting each restriction needs two dispatchers.
@@ -37,6 +39,8 @@ pub(super) struct RecoveredState<'a> {
     pub state: &'a StateMachine,
     /// The encoding of `state`.
     pub image: &'a SnapshotImage,
+    /// The lowest valid key generation of some devices.
+    pub generations: &'a [(DeviceId, u16)],
 }
 
 impl RecoveredState<'_> {
@@ -55,7 +59,9 @@ impl RecoveredState<'_> {
         };
         let height = self.state.last_batch().height;
         let (genesis, implementation) = find_majority_image(&implementations, height, |it| {
-            Ok(restore_state(it, self.image)?.create_epoch_genesis(recovery)?)
+            let mut state = restore_state(it, self.image)?;
+            state.raise_generations(self.generations)?;
+            Ok(state.create_epoch_genesis(recovery)?)
         })?;
         let stops = list_stops(&restore_state(implementation, &genesis)?, recovery.epoch)?;
         if recovery.may_have_lost_answers {
@@ -80,6 +86,7 @@ fn list_stops(genesis: &StateMachine, epoch: u32) -> Result<Stops> {
             on_sight_stops.push(OnSightStop {
                 train: holder.train,
                 id,
+                blocks: blocks.clone(),
             });
         } else {
             stop_order = Some(id);

@@ -1,34 +1,41 @@
 //! Begins a new epoch from the data directories that survived the loss of 3 or more disks.
-//! `docs/operations.md` has the procedure and its limits.
+//! `docs/operations.md` has the procedure, and `docs/recovery.md` its limits.
 
 mod audit_log;
 mod collect;
 mod conflicts;
+mod generations;
 mod genesis;
 mod install;
+mod machine;
 mod manifest;
+mod output;
 mod reconstruction;
+mod signing;
 mod survivor;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
 use vumara_authority::Recovery;
 use vumara_change::{PublishedChange, ReplicaAddresses, ReplicaChange};
-use vumara_config::{ClusterConfig, ClusterDirectory, EpochKey, RefusedKeys};
-use vumara_protocol::{BatchId, MATCH_QUORUM, MAX_FAULTY_COUNT, ReplicaId};
-use vumara_server::{create_cluster_directory, write_epoch_files};
+use vumara_config::{ClusterConfig, ProvisioningFile, RecoveryKey, StatementLog};
+use vumara_protocol::{BatchId, MATCH_QUORUM, MAX_FAULTY_COUNT, ReplicaId, SigningKey};
 
 pub use self::audit_log::AuditTail;
 pub use self::collect::{CollectionReport, collect_evidence};
+pub use self::generations::{DeviceName, RaisedGeneration, Revocation};
 pub use self::genesis::{OnSightStop, Stops};
-pub use self::install::{InstallationReport, install_epoch};
+pub use self::install::{InstallationReport, install_epoch, install_public_files};
 pub use self::reconstruction::DataLoss;
 use self::reconstruction::{Inputs, Reconstruction};
+pub use self::signing::{
+    SigningReport, create_first_keys, replace_recovery_keys, sign_last_statement,
+};
 use self::survivor::Survivor;
 
 /// Any 3 intact logs include one of the 5 that voted for a batch. But 2 may be faulty and look intact,
@@ -49,6 +56,15 @@ pub struct RecoveryOptions {
     /// Whether to continue in spite of a [`DataLoss`], of inputs from a later epoch, or of inputs
     /// that cannot rule out a loss. That may lose saved answers.
     pub accepts_data_loss: bool,
+    /// Creates the key files that no machine supplies, and records lost revocations. By default the one
+    /// beside the cluster file, if it exists.
+    pub provisioning_file: Option<PathBuf>,
+    /// The recovery keys that sign the manifest. [`sign_last_statement`] can add more.
+    pub recovery_key_files: Vec<PathBuf>,
+    /// The replicas that get a new master secret, even if their machines supply a key file.
+    pub renewed_replicas: BTreeSet<ReplicaId>,
+    /// Further keys that must not be valid in the new epoch.
+    pub revocations: Vec<Revocation>,
 }
 
 /// What one data directory contributed.
@@ -81,8 +97,16 @@ pub struct RecoveryReport {
     pub losses: Vec<DataLoss>,
     /// Whether the inputs cannot rule out that an answer was saved after the last recovered batch.
     pub may_have_lost_answers: bool,
-    /// The replicas that supplied no new key. Each one's output directory has a generated private key.
-    pub generated_keys: Vec<ReplicaId>,
+    /// The replicas with a new master secret. Each one's output directory has its secret key file.
+    pub renewed_replicas: Vec<ReplicaId>,
+    /// The revocations that the last recovered batch lacks.
+    pub raised_generations: Vec<RaisedGeneration>,
+    /// Whether the provisioning file's records of revocations were available.
+    pub has_key_records: bool,
+    /// How many device addresses are the same as in the old epoch.
+    pub kept_address_count: usize,
+    /// The manifest's signatures, unless the cluster has no recovery keys.
+    pub signing: Option<SigningReport>,
     /// The moves and implementations that an input of a discarded epoch claims, and that the new epoch lacks.
     pub unverified_changes: Vec<ReplicaChange>,
     /// How long after its sensor's first report in the new epoch a block can become clear.
@@ -91,8 +115,7 @@ pub struct RecoveryReport {
     pub stops: Stops,
 }
 
-/// Writes the next epoch of `old_cluster` to `output_directory`, which must be missing or empty. It
-/// needs no secret.
+/// Writes the next epoch of `old_cluster` to `output_directory`, which must be missing or empty.
 pub fn recover_cluster(
     old_cluster: &ClusterConfig,
     options: &RecoveryOptions,
@@ -102,7 +125,18 @@ pub fn recover_cluster(
     let mut survivors: Vec<_> =
         (options.survivors.iter().map(read_survivor)).collect::<Result<_>>()?;
     // An outdated cluster file explains any other error, so it is reported first.
+    let mut log = StatementLog::load(old_cluster)?;
+    if let Some(log) = &mut log {
+        log.add_verified(Vec::from_iter(
+            survivors.iter().flat_map(|it| it.statements.clone()),
+        ));
+    }
+    let signers = match &log {
+        Some(log) => signing::load_signers(&options.recovery_key_files, &log.state())?,
+        None => Vec::new(),
+    };
     let epoch = choose_epoch(old_cluster, options, &survivors)?;
+    check_epoch_is_unsigned(epoch, log.as_ref(), &signers)?;
     let collected_keys = collect::read_new_keys(&options.survivors, old_cluster.cluster_id)?;
     let initial = old_cluster.initial();
     let layout = initial.load_layout()?;
@@ -175,7 +209,24 @@ pub fn recover_cluster(
     let may_have_lost_answers =
         intact_count < COMPLETE_SURVIVOR_COUNT || !has_batch || !losses.is_empty();
     let mut changes = manifest::inherit_changes(&state, &inputs.links)?;
+    let provisioning = (options.provisioning_file.clone())
+        .or_else(|| Some(ProvisioningFile::get_default_path(old_cluster)).filter(|it| it.exists()))
+        .map(|path| ProvisioningFile::open(old_cluster, &path))
+        .transpose()?;
+    let issued = (provisioning.as_ref()).map(|it| it.keys.issued_generations.clone());
+    let has_key_records = issued.is_some();
+    let raised_generations = generations::list_raised_generations(
+        &state,
+        &issued.unwrap_or_default(),
+        &options.revocations,
+        may_have_lost_answers,
+    )?;
     let recovered = genesis::RecoveredState {
+        generations: &Vec::from_iter(
+            raised_generations
+                .iter()
+                .map(|it| (it.device, it.generation)),
+        ),
         initial: &configuration,
         state: &state,
         image: &image,
@@ -195,18 +246,6 @@ pub fn recover_cluster(
         fence_duration_ms,
     };
     let (genesis, stops) = recovered.stop_trains(&mut changes, recovery)?;
-    let mut public_keys = initial.get_public_keys();
-    let mut generated_keys = BTreeMap::new();
-    for (replica, public_key) in ReplicaId::all().zip(&mut public_keys) {
-        *public_key = collected_keys
-            .new_keys
-            .get(&replica)
-            .copied()
-            .unwrap_or_else(|| {
-                let key = EpochKey::new(rand::random());
-                generated_keys.entry(replica).or_insert(key).public_key()
-            });
-    }
     let mut discarded_replacements = Vec::from_iter(
         (unverified_links.iter()).filter_map(|(link, _)| link.amendment.get_new_key()),
     );
@@ -216,30 +255,45 @@ pub fn recover_cluster(
         genesis: genesis.checkpoint,
         changes: &changes,
         old_chain,
-        public_keys,
         used_keys: &collected_keys.used_keys,
         discarded_replacements: &discarded_replacements,
         addresses: &options.addresses,
+        log: log.as_ref(),
     };
-    let mut new_cluster = new_epoch.create_manifest(initial)?;
-    let cluster = create_cluster_directory(output_directory, |staging| {
-        (new_cluster.validate()).map_err(|error| anyhow!("in the new epoch, {}", error.message))?;
-        write_epoch_files(staging, &new_cluster, &layout, &genesis)?;
-        (changes.iter_published()).try_for_each(|change| new_cluster.add_change(change))?;
-        let replica_paths = ReplicaId::all().map(|replica| staging.get_replica_directory(replica));
-        for path in (replica_paths.chain([staging.0.clone()])).filter(|_| new_cluster.number() > 0)
-        {
-            new_cluster.write_changes(&path.join(ClusterDirectory::CHANGES_FILE))?;
-        }
-        for replica in ReplicaId::all() {
-            let public_keys = new_epoch.list_refused_keys(initial, replica);
-            RefusedKeys::write_list(&staging.get_replica_directory(replica), public_keys)?;
-        }
-        for (replica, key) in &generated_keys {
-            key.save(&staging.get_replica_directory(*replica))?;
-        }
-        Ok(())
-    })?;
+    let mut signing_seeds = BTreeMap::new();
+    let mut public_keys = initial.get_public_keys();
+    for (replica, public_key) in ReplicaId::all().zip(&mut public_keys) {
+        let refused_keys = new_epoch.list_refused_keys(initial, replica);
+        *public_key = match collected_keys.offers.get(&replica) {
+            Some(offer)
+                if !refused_keys.contains(&offer.previous_key)
+                    && !options.renewed_replicas.contains(&replica) =>
+            {
+                offer.public_key
+            }
+            _ => SigningKey::from_seed(*signing_seeds.entry(replica).or_insert(rand::random()))
+                .public_key(),
+        };
+    }
+    let mut new_cluster = new_epoch.create_cluster_file(initial, public_keys)?;
+    (new_cluster.validate()).map_err(|error| anyhow!("in the new epoch, {}", error.message))?;
+    (changes.iter_published()).try_for_each(|change| new_cluster.add_change(change))?;
+    if let Some(manifest) = new_cluster.create_manifest() {
+        signers
+            .iter()
+            .try_for_each(|key| key.check_statement(&manifest))?;
+    }
+    let output = output::EpochOutput {
+        cluster: &new_cluster,
+        layout: &layout,
+        genesis: &genesis,
+        signing_seeds: &signing_seeds,
+        log: log.as_ref(),
+    };
+    let cluster = output.write_files(provisioning, output_directory)?;
+    let signing = (log.is_some())
+        .then(|| sign_last_statement(output_directory, &options.recovery_key_files))
+        .transpose()?;
     let unverified_links = unverified_links.iter().map(|(link, _)| link);
     let mut unverified_changes = Vec::new();
     for change in unverified_links.filter_map(|link| link.amendment.replica.clone()) {
@@ -250,6 +304,10 @@ pub fn recover_cluster(
             unverified_changes.push(change);
         }
     }
+    let old_addresses = newest.get_device_addresses();
+    let kept_address_count = (cluster.get_device_addresses().iter())
+        .filter(|address| old_addresses.contains(address))
+        .count();
     Ok(RecoveryReport {
         cluster,
         survivors,
@@ -257,7 +315,11 @@ pub fn recover_cluster(
         intact_count,
         losses,
         may_have_lost_answers,
-        generated_keys: generated_keys.into_keys().collect(),
+        renewed_replicas: signing_seeds.into_keys().collect(),
+        raised_generations,
+        has_key_records,
+        kept_address_count,
+        signing,
         unverified_changes,
         fence_duration_ms,
         stops,
@@ -288,4 +350,22 @@ fn choose_epoch(
         "epoch={epoch} must be greater than the old epoch={highest_epoch}"
     );
     Ok(epoch)
+}
+
+/// A signed epoch may have run, even if no input has its data. So only `--epoch` passes over it.
+fn check_epoch_is_unsigned(
+    epoch: u32,
+    log: Option<&StatementLog>,
+    signers: &[RecoveryKey],
+) -> Result<()> {
+    let signed_epoch = (signers.iter().filter_map(RecoveryKey::signed_epoch))
+        .chain(log.map(|log| log.state().epoch))
+        .fold(0, u32::max);
+    ensure!(
+        epoch > signed_epoch,
+        "the recovery keys have signed epoch={signed_epoch}: if it has run, pass its cluster file and new \
+         evidence. To discard it, pass --epoch {}",
+        signed_epoch.saturating_add(1)
+    );
+    Ok(())
 }

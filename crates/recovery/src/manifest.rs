@@ -1,11 +1,11 @@
 //! Builds the manifest, which is the new epoch's cluster file: its genesis, its ancestors, the changes
 //! that it inherits, and all 7 replicas with new signing keys. No I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use vumara_change::{Chain, ChangeLog, ReplicaAddresses, SignedLink};
-use vumara_config::ClusterConfig;
+use vumara_config::{ClusterConfig, StatementLog};
 use vumara_execution::StateMachine;
 use vumara_protocol::{Ancestor, Checkpoint, Inheritance, PublicKey, REPLICA_COUNT, ReplicaId};
 
@@ -37,17 +37,19 @@ pub(super) struct NewEpoch<'a> {
     pub changes: &'a ChangeLog,
     /// The old epoch's longest chain, including lost links. Replicas have already followed those.
     pub old_chain: &'a Chain,
-    pub public_keys: [PublicKey; REPLICA_COUNT],
     /// The keys in the machines' cluster files.
     pub used_keys: &'a [PublicKey],
     /// The key replacements that the inputs of discarded epochs claim, oldest first.
     pub discarded_replacements: &'a [(ReplicaId, PublicKey)],
     /// Overrides `old_chain`.
     pub addresses: &'a BTreeMap<ReplicaId, ReplicaAddresses>,
+    /// The newest statements, unless the cluster has no recovery keys.
+    pub log: Option<&'a StatementLog>,
 }
 
 impl NewEpoch<'_> {
-    /// Returns the public keys of the key files that were replaced, or that are not of `replica`.
+    /// Returns the public keys of the key files that were replaced, or that are not of `replica`. Their
+    /// master secrets must not enter the epoch.
     pub fn list_refused_keys(&self, old: &ClusterConfig, replica: ReplicaId) -> Vec<PublicKey> {
         let mut keys = Vec::from_iter(
             (ReplicaId::all().zip(old.get_public_keys()))
@@ -63,7 +65,11 @@ impl NewEpoch<'_> {
     }
 
     /// `old` is the cluster file without its changes.
-    pub fn create_manifest(&self, old: &ClusterConfig) -> Result<ClusterConfig> {
+    pub fn create_cluster_file(
+        &self,
+        old: &ClusterConfig,
+        public_keys: [PublicKey; REPLICA_COUNT],
+    ) -> Result<ClusterConfig> {
         let mut inheritance = old.inheritance.clone().unwrap_or(Inheritance {
             first_epoch: self.epoch,
             link_digests: Vec::new(),
@@ -81,9 +87,15 @@ impl NewEpoch<'_> {
         });
         inheritance.retired_keys.extend(old.get_public_keys());
         let mut replicas = old.replicas.clone();
+        // A device may have the cluster file of a discarded epoch.
+        let known_epochs = (self.log.iter().flat_map(|log| log.statements()))
+            .filter_map(|it| ClusterConfig::parse_manifest(&it.statement, &old.path).ok());
+        let mut moved_replicas = BTreeSet::from_iter(known_epochs.flat_map(|it| it.moved_replicas));
+        moved_replicas.extend(old.moved_replicas.iter().chain(self.addresses.keys()));
         for change in (self.old_chain.iter_links()).filter_map(|it| it.amendment.replica.clone()) {
             let entry = &mut replicas[change.index.index()];
             entry.addresses = change.addresses.unwrap_or(entry.addresses);
+            moved_replicas.extend(change.addresses.map(|_| change.index));
             if let Some(implementation) = change.implementation {
                 entry.implementation = implementation;
             }
@@ -95,7 +107,7 @@ impl NewEpoch<'_> {
                 inheritance.retired_keys.push(*key);
             }
         }
-        for (entry, public_key) in replicas.iter_mut().zip(self.public_keys) {
+        for (entry, public_key) in replicas.iter_mut().zip(public_keys) {
             ensure!(
                 !inheritance.retired_keys.contains(&public_key),
                 "an earlier epoch has used the new key of replica={}: run `vumara recover collect` again",
@@ -108,6 +120,8 @@ impl NewEpoch<'_> {
             epoch: self.epoch,
             genesis: self.genesis,
             inheritance: Some(inheritance),
+            moved_replicas: moved_replicas.into_iter().collect(),
+            recovery_keys: self.log.map(|log| log.state().keys),
             replicas,
             ..old.clone()
         })

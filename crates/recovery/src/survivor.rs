@@ -4,10 +4,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use vumara_change::{ChangeLog, KeySchedule, PublishedChange, SignedLink};
-use vumara_config::{ClusterConfig, ClusterDirectory, read_published_changes};
+use vumara_config::{ClusterConfig, ClusterDirectory, read_published_changes, read_statements};
 use vumara_consensus::LogRecord;
 use vumara_consensus::timing::FIRST_TICK;
-use vumara_protocol::{Certificate, Claim, ReplicaId, SnapshotImage, Statement, TickStatement};
+use vumara_protocol::{
+    Certificate, Claim, ReplicaId, SignedStatement, SnapshotImage, Statement, TickStatement,
+};
 use vumara_server::{decode_snapshot, find_later_change, get_storage_identity};
 use vumara_storage::{Identity, Salvage};
 
@@ -28,6 +30,8 @@ pub(super) struct Survivor {
     pub records: Vec<LogRecord>,
     pub snapshots: Vec<SnapshotImage>,
     pub changes: Vec<PublishedChange>,
+    /// Unverified statements of the recovery keys.
+    pub statements: Vec<SignedStatement>,
     /// Files that could not be read or decoded.
     pub errors: Vec<String>,
     _directory: Salvage,
@@ -80,6 +84,8 @@ impl Survivor {
         }
         let changes = read_published_changes(&path.join(ClusterDirectory::CHANGES_FILE))
             .inspect_err(|error| errors.push(error.to_string()));
+        let statements = read_statements(&path.join(ClusterDirectory::STATEMENTS_FILE))
+            .inspect_err(|error| errors.push(error.to_string()));
         let replica_index = (identity.filter(|identity| identity.epoch == cluster.epoch))
             .map(|identity| identity.replica_index);
         let intact_index = replica_index.filter(|_| {
@@ -95,6 +101,7 @@ impl Survivor {
             records: decode_records(records).collect(),
             snapshots,
             changes: changes.unwrap_or_default(),
+            statements: statements.unwrap_or_default(),
             errors,
             _directory: directory,
         })

@@ -15,6 +15,7 @@
 mod archive;
 mod config;
 mod device;
+mod epoch;
 mod execution;
 mod follower;
 mod hooks;
@@ -44,17 +45,17 @@ mod upgrade;
 
 pub use archive::ArchiveSettings;
 pub use config::{DeviceSettings, ListenAddresses, ReplicaConfig};
+pub use epoch::{StopMarker, run_replica};
 pub use hooks::{DeviceContext, DeviceInterceptor, Hooks, PeerContext, PeerInterceptor};
 pub use init::{
-    InitOptions, assign_implementations, create_cluster_directory, initialize_cluster,
-    initialize_network, write_epoch_files,
+    InitOptions, assign_implementations, create_cluster_directory, create_directory,
+    create_recovery_keys, initialize_cluster, initialize_network, write_public_files,
 };
 pub use peer::{LinkUpdate, PeerLinks};
 pub use persistence::{
     StoredState, decode_snapshot, get_storage_identity, read_data_directory, save_snapshot,
 };
 pub use reconfiguration::{LAST_MOVE_FILE, find_later_change, read_stored_cluster};
-pub use replica::run_replica;
 #[cfg(feature = "test-cluster")]
 pub use test_cluster::TestCluster;
 pub use upgrade::{

@@ -5,24 +5,23 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use mio::Waker;
 use parking_lot::Mutex;
 use vumara_change::KeySchedule;
-use vumara_config::{ClusterConfig, EpochKey, RefusedKeys, ReplicaKeys};
+use vumara_config::{ClusterConfig, ReplicaKeys};
 use vumara_consensus::{Limits, LogRecord, Node, StartState};
 use vumara_execution::{
     DeviceEndpoint, Executor, Implementation, SharedUpgradeReport, read_snapshot_chain,
     read_snapshot_version,
 };
 use vumara_protocol::{Identity, ReplicaId};
-use vumara_service::upgrade::{Installation, create_successor};
-use vumara_storage::{
-    DataDirectory, FileSystem, OsFileSystem, Salvage, SnapshotStore, WriteAheadLog,
-};
+use vumara_service::upgrade::Installation;
+use vumara_storage::{DataDirectory, FileSystem, SnapshotStore, WriteAheadLog};
 
 use crate::archive::Archive;
 use crate::device::{Acceptor, DeviceShared, DeviceThread, reserve_connections};
+use crate::epoch::EpochWatcher;
 use crate::execution::{EventSender, ExecutionThread, SnapshotQueue};
 use crate::follower::{FollowerService, GenesisSource, ServingBudget};
 use crate::inbox::Inbox;
@@ -43,7 +42,7 @@ use crate::status::StatusBoard;
 use crate::timer::{Clock, PrecisePoll, WAKER_TOKEN, WallClock};
 use crate::upgrade::{
     LastUpgrade, TrialThread, Upgrader, create_channels, create_upgrade_start,
-    import_pending_upgrade, open_installation, take_inherited_listener,
+    import_pending_upgrade, take_inherited_listener,
 };
 use crate::{Hooks, ReplicaConfig};
 
@@ -53,60 +52,37 @@ const RESERVED_BYTES_PER_DEVICE: usize = 512;
 /// What 2 flooding peers can send for execution in 2 s.
 const RELAY_QUEUE_BYTES: usize = 8 << 20;
 
-/// Runs the replica that `config_path` configures, until `shutdown` is requested or a thread fails.
-/// After an upgrade, the selected program replaces the process instead.
-pub fn run_replica(config_path: &Path, mut hooks: Hooks, shutdown: Shutdown) -> Result<()> {
-    let config = ReplicaConfig::load(config_path)?.resolve_paths(config_path);
-    let file_system = (hooks.file_system).get_or_insert_with(|| Arc::new(OsFileSystem));
-    let installation = open_installation(file_system.clone(), config_path, &config)?;
-    let create_command = hooks.create_successor.as_deref();
-    installation.run_selected_program(create_command.unwrap_or(&create_successor), &shutdown)?;
-    activate_epoch_key(&config)?;
-    let keys = ReplicaKeys::load(&config.key_file)?;
-    let cluster = load_cluster(&config, &keys, &shutdown)?;
-    cluster.check_diversity()?;
+/// Runs the replica in the epoch of its files, until `shutdown` is requested, a thread fails or
+/// `watcher` stops it. After an upgrade, the selected program replaces the process instead.
+pub(crate) fn run_epoch(
+    config_path: &Path,
+    config: &ReplicaConfig,
+    installation: Installation,
+    watcher: &Arc<EpochWatcher>,
+    hooks: Hooks,
+    shutdown: &Shutdown,
+) -> Result<()> {
     let mut threads = ThreadGroup::new(shutdown.clone());
-    let upgrader = start_threads(
+    let running_watcher = Arc::clone(watcher);
+    threads.spawn_thread("epoch", move |shutdown| {
+        running_watcher.run_until(shutdown, || running_watcher.find_stop_cause().is_some())
+    })?;
+    let result = match start_threads(
         &mut threads,
         config_path,
-        &config,
-        &cluster,
-        &keys,
+        config,
+        shutdown,
         installation,
+        watcher,
         hooks,
-    )?;
-    let result = upgrader.run(&shutdown);
+    ) {
+        Ok(upgrader) => upgrader.run(shutdown),
+        // A stop interrupts the start, whose files may already be replaced.
+        Err(_) if watcher.find_stop_cause().is_some() => Ok(()),
+        Err(error) => return Err(error),
+    };
     shutdown.request();
-    result.and(threads.join_threads())?;
-    tracing::info!("replica has stopped");
-    Ok(())
-}
-
-/// Activates the key of a recovered epoch whose other files are installed. The data directory is the
-/// last of them, and `vumara recover install` cannot be repeated once the key is active.
-fn activate_epoch_key(config: &ReplicaConfig) -> Result<()> {
-    let cluster = ClusterConfig::load_initial(&config.cluster_file)?;
-    let public_key = cluster.get_replica(config.replica_index).public_key;
-    let directory = cluster.path.with_file_name(".");
-    if EpochKey::find(&directory, public_key)?.is_none() {
-        return Ok(());
-    }
-    let identity = get_storage_identity(&cluster, config.replica_index);
-    let found = Salvage::open(&config.data_directory)
-        .ok()
-        .and_then(|it| it.identity);
-    ensure!(
-        found == Some(identity),
-        "{} belongs to {}, expected {identity}: run `vumara recover install` to its end",
-        config.data_directory.display(),
-        found.map_or("no replica".into(), |it| it.to_string())
-    );
-    RefusedKeys::check_key_file(&directory, &config.key_file)?;
-    Ok(EpochKey::activate(
-        &directory,
-        public_key,
-        &config.key_file,
-    )?)
+    result.and(threads.join_threads())
 }
 
 fn recover_state(
@@ -148,11 +124,14 @@ fn start_threads(
     threads: &mut ThreadGroup,
     config_path: &Path,
     config: &ReplicaConfig,
-    cluster: &ClusterConfig,
-    keys: &ReplicaKeys,
+    shutdown: &Shutdown,
     installation: Installation,
+    watcher: &EpochWatcher,
     hooks: Hooks,
 ) -> Result<Upgrader> {
+    let keys = &ReplicaKeys::load(&config.key_file)?;
+    let cluster = &load_cluster(config, keys, shutdown)?;
+    cluster.check_diversity()?;
     let replica = config.replica_index;
     let entry = cluster.get_replica(replica);
     let mut implementation = Implementation::find(&entry.implementation).with_context(|| {
@@ -184,6 +163,10 @@ fn start_threads(
         &wall_clock,
         last_upgrade.as_ref(),
     )?;
+    // `vumara recover collect` may have copied the log before this process locked it.
+    if let Some(cause) = watcher.find_stop_cause() {
+        bail!(cause);
+    }
 
     let bind = |name: &str, configured: Option<_>, published| {
         let address = configured.unwrap_or(published);
@@ -230,6 +213,7 @@ fn start_threads(
         node_status,
         Arc::clone(&metrics),
     ));
+    watcher.status.get_or_init(|| Arc::clone(&status));
 
     let certificate = last_upgrade.map(|it| it.certificate);
     let upgrade_number = certificate.as_ref().map_or(0, |it| it.statement.number);
@@ -266,6 +250,7 @@ fn start_threads(
         inputs: Arc::new(Inbox::new(inbox_bytes)),
         arrivals: Arc::new(Inbox::new(inbox_bytes)),
         flow: Arc::default(),
+        statements: Arc::clone(&watcher.served),
         max_connection_count,
         connection_index: Arc::default(),
         poll_interval: Duration::from_micros(config.devices.poll_interval_us),
@@ -451,6 +436,8 @@ fn start_threads(
 
 #[cfg(test)]
 mod tests {
+    use vumara_storage::OsFileSystem;
+
     use super::*;
     use crate::test_cluster::TestCluster;
 

@@ -12,27 +12,39 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Asks a replica to stop. Every thread checks it at least every 100 ms.
 #[derive(Clone, Debug, Default)]
-pub struct Shutdown(Arc<AtomicBool>);
+pub struct Shutdown {
+    flag: Arc<AtomicBool>,
+    parent: Option<Arc<Self>>,
+}
 
 impl Shutdown {
     /// Creates a handle that SIGTERM and SIGINT trigger.
     pub fn on_signals() -> Result<Self> {
         let shutdown = Self::default();
         for signal in [signal_hook::consts::SIGTERM, signal_hook::consts::SIGINT] {
-            signal_hook::flag::register(signal, Arc::clone(&shutdown.0))
+            signal_hook::flag::register(signal, Arc::clone(&shutdown.flag))
                 .context("cannot install a signal handler")?;
         }
         Ok(shutdown)
     }
 
+    /// Creates a handle that this one triggers, and that does not trigger this one.
+    pub fn create_child(&self) -> Self {
+        Self {
+            flag: Arc::default(),
+            parent: Some(Arc::new(self.clone())),
+        }
+    }
+
     /// Triggers the shutdown.
     pub fn request(&self) {
-        self.0.store(true, Ordering::Relaxed);
+        self.flag.store(true, Ordering::Relaxed);
     }
 
     /// Returns whether the shutdown was triggered.
     pub fn is_requested(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
+        self.flag.load(Ordering::Relaxed)
+            || (self.parent.as_ref()).is_some_and(|it| it.is_requested())
     }
 }
 

@@ -1,25 +1,21 @@
 //! `vumara keys`
 
 mod list;
+mod recovery;
 mod renew;
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use vumara_config::{
-    ClusterConfig, ClusterDirectory, ObserverKeys, ProvisioningKeys, Visibility, create_file,
-    read_device_keys, write_device_keys, write_toml,
+    ClusterConfig, ObserverKeys, ProvisioningFile, Visibility, create_file, read_device_keys,
+    write_device_keys, write_toml,
 };
 use vumara_protocol::{DeviceClass, MacKey, MasterSecret};
 
 use crate::arguments::ClusterArgument;
-
-/// Beside the cluster file.
-const KEY_RECORDS_FILE: &str = "key-records.toml";
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -29,7 +25,7 @@ pub enum Arguments {
         provisioning: ProvisioningArguments,
         #[command(flatten)]
         devices: Devices,
-        /// The key generation: 0 at first, and one more after each revocation or rotation
+        /// The key generation: 0 at first, and one more after each revocation. A recovery that may have lost answers revokes the earlier ones
         #[arg(
             long,
             value_name = "N",
@@ -48,6 +44,10 @@ pub enum Arguments {
     List(list::Arguments),
     /// Write a new key file for a replica, and print its public key for `vumara change prepare`
     RenewReplica(renew::Arguments),
+    /// Give a cluster without recovery keys its first, and add them to its cluster file
+    CreateRecovery(recovery::CreationArguments),
+    /// Replace all 3 recovery keys, with the signatures of 2
+    ReplaceRecovery(recovery::ReplacementArguments),
 }
 
 #[derive(clap::Args)]
@@ -59,57 +59,17 @@ pub struct ProvisioningArguments {
     provisioning: Option<PathBuf>,
 }
 
-/// The provisioning file, which no other process changes until this one has saved it.
-struct ProvisioningFile {
-    config: ClusterConfig,
-    path: PathBuf,
-    keys: ProvisioningKeys,
-    /// Of the cluster file, which guards the key records, and of `path`.
-    _locks: [File; 2],
-}
-
-/// Waits for the lock of the file at `path`, which the previous holder may have replaced.
-fn lock_file(path: &Path) -> io::Result<File> {
-    loop {
-        let file = File::open(path)?;
-        file.lock()?;
-        if file.metadata()?.ino() == fs::metadata(path)?.ino() {
-            return Ok(file);
-        }
-    }
-}
-
 impl ProvisioningArguments {
-    fn open_file(&self) -> Result<ProvisioningFile> {
-        let config = self.cluster.load_config()?;
-        let path = self.provisioning.clone().unwrap_or_else(|| {
-            ClusterDirectory(config.path.with_file_name("")).get_provisioning_file()
-        });
-        // If `path` names the cluster file, its second lock would wait forever.
-        ProvisioningKeys::load(&path, config.cluster_id)?;
-        let acquire_lock =
-            |path: &Path| lock_file(path).with_context(|| path.display().to_string());
-        let locks = [acquire_lock(&config.path)?, acquire_lock(&path)?];
-        let mut keys = ProvisioningKeys::load(&path, config.cluster_id)?;
-        keys.merge_records(&config.path.with_file_name(KEY_RECORDS_FILE))?;
-        // Every output that depends on a new secret also adds a record, which saves it.
-        keys.ensure_wrapping_secret(&config, MasterSecret(MacKey(rand::random())));
-        Ok(ProvisioningFile {
-            keys,
-            config,
-            path,
-            _locks: locks,
-        })
+    fn get_path(&self, config: &ClusterConfig) -> PathBuf {
+        (self.provisioning.clone()).unwrap_or_else(|| ProvisioningFile::get_default_path(config))
     }
-}
 
-impl ProvisioningFile {
-    fn save_keys(&self) -> Result<()> {
-        (self.keys.save(&self.path))
-            .and_then(|()| {
-                (self.keys).save_records(&self.config.path.with_file_name(KEY_RECORDS_FILE))
-            })
-            .context("cannot record the keys, so none were written")
+    fn open_file(&self) -> Result<(ClusterConfig, ProvisioningFile)> {
+        let config = self.cluster.load_config()?;
+        let mut file = ProvisioningFile::open(&config, &self.get_path(&config))?;
+        // Every output that depends on a new secret also adds a record, which saves it.
+        (file.keys).ensure_wrapping_secret(&config, MasterSecret(MacKey(rand::random())));
+        Ok((config, file))
     }
 }
 
@@ -149,6 +109,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         ),
         Arguments::List(arguments) => list::run(arguments),
         Arguments::RenewReplica(arguments) => renew::run(arguments),
+        Arguments::CreateRecovery(arguments) => recovery::create_keys(arguments),
+        Arguments::ReplaceRecovery(arguments) => recovery::replace_keys(arguments),
     }
 }
 
@@ -159,8 +121,7 @@ fn issue_keys(
     generation: u16,
     output: PathBuf,
 ) -> Result<()> {
-    let mut provisioning = provisioning.open_file()?;
-    let config = provisioning.config.clone();
+    let (config, mut provisioning) = provisioning.open_file()?;
     if let Some(observer) = devices.observer {
         write_toml(
             &output,
@@ -246,6 +207,14 @@ fn issue_keys(
     let mut has_new_record = false;
     for (&device, &generation) in &generations {
         has_new_record |= provisioning.keys.record_issue(&config, device, generation);
+        // A device that rotates keeps using its keys until it gets these.
+        let first_valid = if devices.devices_of.is_some() {
+            0
+        } else {
+            generation
+        };
+        has_new_record |=
+            (provisioning.keys.issued_generations).raise_range(device, first_valid..=generation);
     }
     if has_new_record {
         provisioning.save_keys()?;

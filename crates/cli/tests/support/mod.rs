@@ -351,3 +351,16 @@ pub fn extract_fixture(relative_path: &str) -> TempDir {
     assert!(status.unwrap().success());
     directory
 }
+
+/// Installs the output `name` of `vumara recover` for all replicas in `root`, and as its public files.
+pub fn install_epoch(root: &Path, name: &str) {
+    let lines =
+        (0..7).map(|index| format!("--config=replica-{index}/replica.toml {name}/replica-{index}"));
+    for line in lines.chain([format!("--cluster=. {name}")]) {
+        let output = run_vumara(
+            root,
+            ["recover", "install"].into_iter().chain(line.split(' ')),
+        );
+        assert!(output.status.success(), "{output:?}");
+    }
+}

@@ -287,7 +287,7 @@ impl<'a> BatchRun<'a> {
         let header = &input.header;
         let mut stored = self.table.load_session(header.device);
         if stored.is_rotation(header) {
-            stored = stored.after_revocation();
+            stored = Session::unopened(header.device, header.generation);
         }
         let (mut outcome, mut session) = stored.judge_input(header)?;
         match outcome {

@@ -265,6 +265,29 @@ impl StateMachine {
             .map(drop)
     }
 
+    /// Revokes the keys of each listed device below its generation. That changes the checkpoint, so it
+    /// is only for a state that becomes the genesis of a new epoch.
+    pub fn raise_generations(
+        &mut self,
+        generations: &[(DeviceId, u16)],
+    ) -> Result<(), ExecutionError> {
+        self.failure.run_guarded(self.last_batch().height, || {
+            let state = self.state.upgrade_version()?;
+            let mut writer = state.table.begin_writes();
+            for &(device, generation) in generations {
+                if state.roster.classify_device(device).is_some()
+                    && state.table.load_session(device).last_input.generation < generation
+                {
+                    writer.store_session(&session::Session::unopened(device, generation));
+                    if let Some(index) = device.0.checked_sub(state.roster.initial_counts()[0]) {
+                        state.last_answers[index as usize] = None;
+                    }
+                }
+            }
+            Ok(())
+        })
+    }
+
     /// Applies rule 28, and returns the state that the new epoch starts from. Sessions, key
     /// generations, last answers, height and batch time continue.
     pub fn create_epoch_genesis(

@@ -45,12 +45,11 @@ impl Session {
         Self::unopened(self.last_input.device, generation)
     }
 
-    /// Returns whether `input` is an open with the next generation of keys. If it succeeds, it
-    /// revokes the current one.
+    /// Returns whether `input` is an open with a later generation of keys. If it succeeds, it
+    /// revokes all earlier ones. It may skip some, because a recovery can lose rotations.
     #[inline]
     pub(crate) fn is_rotation(&self, input: &InputHeader) -> bool {
-        input.kind == InputKind::Open
-            && input.generation.checked_sub(1) == Some(self.last_input.generation)
+        input.kind == InputKind::Open && input.generation > self.last_input.generation
     }
 
     #[inline]

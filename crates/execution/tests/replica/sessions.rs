@@ -151,9 +151,9 @@ fn revocation_fences_the_old_keys_and_admits_the_next_generation() {
         let mut replica = Replica::start().populate();
         let (link, last_input) = (replica.connect(), create_any_input(device, 2));
         let new_open = edit_header(&create_open(device, 0, 3), |header| header.generation = 1);
-        let later_open = edit_header(&new_open, |header| header.generation = 2);
-        let premature = replica.exchange_input(link, &later_open).unwrap();
-        assert_eq!(premature.outcome, Outcome::KeysRevoked);
+        let final_open = edit_header(&new_open, |header| header.generation = u16::MAX);
+        let refused = replica.exchange_input(link, &final_open).unwrap();
+        assert_eq!(refused.outcome, Outcome::KeysRevoked);
         assert!(replica.exchange_input(link, &last_input).is_some());
 
         let command = Command::RevokeKeys { device: target };
@@ -180,8 +180,11 @@ fn revocation_fences_the_old_keys_and_admits_the_next_generation() {
 }
 
 #[test]
-fn an_open_with_the_next_generation_revokes_the_current_one_but_a_probe_does_not() {
-    for device in ONE_OF_EACH_CLASS {
+fn an_open_with_a_later_generation_revokes_the_earlier_ones_but_a_probe_does_not() {
+    for (device, generation) in [1, 3]
+        .into_iter()
+        .flat_map(|it| ONE_OF_EACH_CLASS.map(|device| (device, it)))
+    {
         let mut replica = Replica::start().populate();
         let link = replica.connect();
         for (session, outcome, is_old_answered) in [
@@ -189,7 +192,7 @@ fn an_open_with_the_next_generation_revokes_the_current_one_but_a_probe_does_not
             (0, Outcome::SessionOpened, false),
         ] {
             let open = edit_header(&create_open(device, session, 3), |header| {
-                header.generation = 1
+                header.generation = generation
             });
             assert_eq!(
                 replica.exchange_input(link, &open).unwrap().outcome,
@@ -201,6 +204,11 @@ fn an_open_with_the_next_generation_revokes_the_current_one_but_a_probe_does_not
                 is_old_answered
             );
         }
+        let skipped = edit_header(&create_open(device, 0, 4), |it| {
+            it.generation = generation - 1
+        });
+        let outcome = replica.exchange_input(link, &skipped).unwrap().outcome;
+        assert_eq!(outcome, Outcome::KeysRevoked);
     }
 }
 

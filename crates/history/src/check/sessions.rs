@@ -186,17 +186,20 @@ fn check_response(
         (revocations.get_generations(context, header.device, height)).into_inner();
     let opened = (rotations.iter()).filter(|(_, opened_height)| **opened_height < height);
     let lowest = opened.fold(lowest, |lowest, (&other, _)| lowest.max(other));
-    let highest = highest.saturating_add(
-        rotations
-            .keys()
-            .filter(|&&other| other != generation)
-            .count(),
-    );
-    // An open may also use the next generation.
-    let step = usize::from(header.kind == InputKind::Open || rotations.contains_key(&generation));
-    let generations = lowest..=highest.saturating_add(step);
+    let highest = (rotations.keys().filter(|&&other| other != generation))
+        .fold(highest, |highest, &other| {
+            highest.saturating_add(1).max(other)
+        });
+    // An open may also use any later generation but the last.
+    let may_rotate = header.kind == InputKind::Open || rotations.contains_key(&generation);
+    let last = if may_rotate {
+        usize::from(u16::MAX - 1)
+    } else {
+        highest
+    };
+    let generations = lowest..=last;
     if outcome == Outcome::KeysRevoked {
-        if lowest + step >= generation && highest <= generation {
+        if (highest..=if may_rotate { last } else { lowest }).contains(&generation) {
             report(
                 Promise::Justification,
                 format!("generation={generation} was not revoked"),

@@ -203,11 +203,10 @@ fn a_later_epoch_is_discarded_only_on_request_and_its_number_is_not_reused() {
     let report = fixture.assert_closures(&[&old, &later], true, &[2, 3, 4]);
     assert_eq!(report.cluster.epoch, 3);
     let options = RecoveryOptions {
-        addresses: Default::default(),
         survivors: vec![old, later],
         epoch: Some(2),
         accepts_data_loss: true,
-        audit_tail: None,
+        ..RecoveryOptions::default()
     };
     let message = fixture.recover_with(&options).unwrap_err().to_string();
     assert!(

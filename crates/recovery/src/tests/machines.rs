@@ -3,16 +3,17 @@
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use vumara_config::{EpochKey, ReplicaKeys, Visibility, write_toml};
+use vumara_config::{ReplicaKeys, Visibility, replace_toml};
 use vumara_storage::Salvage;
 
 use super::losses::NEW_KEY_SEED;
 use super::*;
-use crate::{collect_evidence, install_epoch};
+use crate::machine::get_new_key_name;
+use crate::{collect_evidence, install_epoch, sign_last_statement};
 
 impl Fixture {
     /// Collects the evidence of the replica `index` into the directory `NAME-INDEX`.
-    fn collect_as(&self, index: usize, name: &str) -> PathBuf {
+    pub(super) fn collect_as(&self, index: usize, name: &str) -> PathBuf {
         let directory = &self.cluster.directory;
         let config_path = directory.get_replica_file(ReplicaId::new(index).unwrap());
         let output_directory = directory.0.join(format!("{name}-{index}"));
@@ -20,8 +21,20 @@ impl Fixture {
         output_directory
     }
 
-    /// Installs the output for `source_index` on the machine of `index`.
-    fn install_output(&self, index: usize, source_index: usize) -> Result<(), String> {
+    /// Signs the manifest in `name` with copies of the recovery keys, whose files keep no record.
+    fn sign_output(&self, name: &str) {
+        let (directory, copies) = (&self.cluster.directory, tempfile::tempdir().unwrap());
+        let key_files = [0, 1].map(|index| {
+            let copy = copies.path().join(index.to_string());
+            fs::copy(directory.get_recovery_key_file(index), &copy).unwrap();
+            copy
+        });
+        sign_last_statement(&directory.0.join(name), &key_files).unwrap();
+    }
+
+    /// Signs the output, and installs that for `source_index` on the machine of `index`.
+    pub(super) fn install_output(&self, index: usize, source_index: usize) -> Result<(), String> {
+        self.sign_output("recovered");
         let directory = &self.cluster.directory;
         let config_path = directory.get_replica_file(ReplicaId::new(index).unwrap());
         let source = directory
@@ -32,7 +45,7 @@ impl Fixture {
 }
 
 #[track_caller]
-fn assert_error(result: Result<(), String>, expected: &str) {
+pub(super) fn assert_error(result: Result<(), String>, expected: &str) {
     let message = result.unwrap_err();
     assert!(message.contains(expected), "{message}");
 }
@@ -51,11 +64,11 @@ fn a_collected_key_stays_on_its_machine_and_is_installed_once() {
     let report = fixture.recover_without_proven_loss(&[&survivor, &evidence]);
     let public_key = report.cluster.replicas[0].public_key;
     assert_eq!(
-        report.generated_keys,
+        report.renewed_replicas,
         Vec::from_iter(ReplicaId::all().skip(1))
     );
     for directory in [evidence, root.join("recovered/replica-0")] {
-        assert!(!EpochKey::get_path(&directory, public_key).exists());
+        assert!(!directory.join(get_new_key_name(public_key)).exists());
     }
 
     let data_directory = root.join("replica-0/data");
@@ -115,23 +128,56 @@ fn an_interrupted_installation_can_be_repeated() {
 }
 
 #[test]
-fn a_new_machine_needs_only_a_key_file() {
-    let fixture = Fixture::create();
+fn a_new_machine_needs_no_file_and_gets_a_new_master_secret_once() {
+    let (fixture, replica) = (Fixture::create(), ReplicaId::new(3).unwrap());
     let survivor = fixture.write_survivor("survivor", &fixture.list_records(1..=4), &[]);
     let report = fixture.recover_without_proven_loss(&[&survivor]);
-    let root = &fixture.cluster.directory.0;
-    fs::rename(root.join("replica-3"), root.join("lost")).unwrap();
-    fs::create_dir(root.join("replica-3")).unwrap();
-    assert_error(fixture.install_output(3, 3), "renew-replica --replica 3");
-    let key_file = root.join("replica-3/replica.key");
-    fs::rename(root.join("lost/replica.key"), &key_file).unwrap();
+    let (machine, old_keys) = (
+        fixture.cluster.directory.get_replica_directory(replica),
+        fixture.cluster.load_keys(replica),
+    );
+    fs::remove_dir_all(&machine).unwrap();
     fixture.install_output(3, 3).unwrap();
-    let public_key = ReplicaKeys::load(&key_file)
-        .unwrap()
-        .to_signing_key()
-        .public_key();
-    assert_eq!(public_key, report.cluster.replicas[3].public_key);
-    assert!(root.join("replica-3/replica.toml").exists());
+    let keys = fixture.cluster.load_keys(replica);
+    assert_eq!(
+        keys.to_signing_key().public_key(),
+        report.cluster.replicas[3].public_key
+    );
+    assert!(keys.master_secret.0 != old_keys.master_secret.0 && !keys.key_table.is_empty());
+    assert!(machine.join("replica.toml").exists());
+
+    // A second machine would give the replica another empty log.
+    fs::remove_dir_all(&machine).unwrap();
+    assert_error(fixture.install_output(3, 3), "--renew-replica 3");
+    assert!(!machine.exists());
+}
+
+#[test]
+fn a_lost_key_file_needs_the_provisioning_file() {
+    let fixture = Fixture::create();
+    let directory = &fixture.cluster.directory;
+    let mut survivors = vec![fixture.write_survivor("survivor", &fixture.list_records(1..=4), &[])];
+    fs::remove_file(directory.0.join("replica-2/replica.key")).unwrap();
+    survivors.extend((0..7).map(|index| fixture.collect_as(index, "evidence")));
+    let provisioning_file = directory.0.join("offline.key");
+    fs::rename(directory.get_provisioning_file(), &provisioning_file).unwrap();
+    let mut options = RecoveryOptions {
+        survivors,
+        accepts_data_loss: true,
+        renewed_replicas: [ReplicaId::FIRST].into(),
+        ..RecoveryOptions::default()
+    };
+    let error = fixture.recover_with(&options).unwrap_err().to_string();
+    assert!(
+        error.contains("replicas [0, 2] have supplied no usable key file"),
+        "{error}"
+    );
+    options.provisioning_file = Some(provisioning_file);
+    let report = fixture.recover_with(&options).unwrap();
+    assert_eq!(
+        report.renewed_replicas,
+        [0, 2].map(|it| ReplicaId::new(it).unwrap())
+    );
 }
 
 #[test]
@@ -158,15 +204,12 @@ fn evidence_cannot_give_a_key_to_a_second_epoch_or_two_keys_to_a_replica() {
             ..tail
         }),
         accepts_data_loss: true,
+        provisioning_file: Some(fixture.cluster.directory.get_provisioning_file()),
         ..RecoveryOptions::default()
     };
-    let error = fixture.recover_with(&options).unwrap_err();
-    assert!(
-        error
-            .to_string()
-            .contains("has used the new key of replica=0"),
-        "{error}"
-    );
+    let cluster = fixture.recover_with(&options).unwrap().cluster;
+    let used_key = fixture.cluster.config.replicas[0].public_key;
+    assert!(!cluster.get_public_keys().contains(&used_key));
 }
 
 #[test]
@@ -241,60 +284,65 @@ fn the_master_secret_of_a_replaced_or_foreign_key_file_is_not_installed() {
         .publish_change(9)
         .write_changes(&survivor.join("changes.bin"))
         .unwrap();
-    fixture.recover_from(&[&survivor], true).unwrap();
     let root = &fixture.cluster.directory.0;
-    assert_error(
-        fixture.install_output(0, 0),
-        "was replaced, or is another replica's",
-    );
     fs::copy(
         root.join("replica-2/replica.key"),
         root.join("replica-1/replica.key"),
     )
     .unwrap();
-    assert_error(
-        fixture.install_output(1, 1),
-        "was replaced, or is another replica's",
-    );
-    assert_eq!(
-        ClusterConfig::load(&root.join("replica-1")).unwrap().epoch,
-        0
-    );
-    fixture.install_output(2, 2).unwrap();
-
-    // An output directory that is moved into position is checked when its replica starts.
-    for name in ["replica.toml", "replica.key"] {
-        fs::copy(
-            root.join("replica-0").join(name),
-            root.join("recovered/replica-0").join(name),
+    let load_secret = |index| {
+        (fixture.cluster.load_keys(ReplicaId::new(index).unwrap()))
+            .master_secret
+            .0
+    };
+    let old_secrets = [0, 1, 2].map(load_secret);
+    let [replaced, foreign, own] = [0, 1, 2].map(|index| fixture.collect_as(index, "evidence"));
+    let list_kept_replicas = |survivors: &[&PathBuf]| {
+        let renewed_replicas = fixture
+            .recover_from(survivors, true)
+            .unwrap()
+            .renewed_replicas;
+        Vec::from_iter(
+            (ReplicaId::all().filter(|it| !renewed_replicas.contains(it))).map(|it| it.index()),
         )
-        .unwrap();
-    }
-    assert_error(
-        start_replica(&root.join("recovered/replica-0")),
-        "was replaced",
-    );
+    };
 
     let keys = ReplicaKeys {
         signing_seed: NEW_KEY_SEED,
         ..fixture.cluster.load_keys(ReplicaId::FIRST)
     };
-    fs::remove_file(root.join("replica-0/replica.key")).unwrap();
-    write_toml(
+    replace_toml(
         &root.join("replica-0/replica.key"),
         Visibility::Secret,
         &keys,
     )
     .unwrap();
-    fixture.install_output(0, 0).unwrap();
+    assert_eq!(
+        list_kept_replicas(&[&survivor, &fixture.collect_as(0, "newest")]),
+        [0]
+    );
+
+    assert_eq!(
+        list_kept_replicas(&[&survivor, &replaced, &foreign, &own]),
+        [2]
+    );
+    for index in 0..3 {
+        fixture.install_output(index, index).unwrap();
+        assert_eq!(old_secrets.contains(&load_secret(index)), index == 2);
+    }
+    assert!(
+        crate::machine::list_new_key_files(&root.join("replica-0"))
+            .unwrap()
+            .is_empty()
+    );
 }
 
 /// Runs the start-up of the replica in `machine`, with its shutdown already requested.
-fn start_replica(machine: &Path) -> Result<(), String> {
+fn start_replica(machine: &Path) {
     let shutdown = vumara_server::Shutdown::default();
     shutdown.request();
     vumara_server::run_replica(&machine.join("replica.toml"), Default::default(), shutdown)
-        .map_err(|error| format!("{error:#}"))
+        .unwrap();
 }
 
 #[test]
@@ -306,7 +354,9 @@ fn a_start_during_an_interrupted_installation_does_not_prevent_its_repetition() 
     fs::write(machine.join("data/before-epoch-1"), "").unwrap();
     fixture.install_output(0, 0).unwrap_err();
     fs::remove_file(machine.join("data/before-epoch-1")).unwrap();
-    assert_error(start_replica(&machine), "vumara recover install");
+    start_replica(&machine);
+    let identity = Salvage::open(&machine.join("data")).unwrap().identity;
+    assert_eq!(identity.unwrap().epoch, 0);
     fixture.install_output(0, 0).unwrap();
 }
 
@@ -340,12 +390,14 @@ fn the_keys_of_two_discarded_epochs_are_retired() {
             ..fixture.create_audit_tail(4, 4)
         }),
         accepts_data_loss: true,
+        provisioning_file: Some(fixture.cluster.directory.get_provisioning_file()),
         ..RecoveryOptions::default()
     };
     fixture.install_output(1, 1).unwrap();
     let second = recover_cluster(&first, &options, &root.join("second"))
         .unwrap()
         .cluster;
+    fixture.sign_output("second");
     install_epoch(
         &root.join("replica-1/replica.toml"),
         &root.join("second/replica-1"),

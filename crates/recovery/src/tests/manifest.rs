@@ -105,6 +105,7 @@ fn a_lost_change_leaves_its_address_and_implementation_and_no_key() {
             ..fixture.create_audit_tail(4, 4)
         }),
         accepts_data_loss: true,
+        provisioning_file: Some(fixture.cluster.directory.get_provisioning_file()),
         ..RecoveryOptions::default()
     };
     let next = recover_cluster(&new, &options, &fixture.cluster.directory.0.join("next")).unwrap();

@@ -1,6 +1,7 @@
 //! Recovery from constructed survivors, so that each test controls exactly what they hold.
 
 mod conflicts;
+mod keys;
 mod losses;
 mod machines;
 mod manifest;
@@ -440,6 +441,7 @@ fn recover_snapshot(
     snapshot.encode_into(&mut bytes);
     let image = &SnapshotImage::new(config.genesis.batch, bytes);
     let recovered = genesis::RecoveredState {
+        generations: &[],
         initial,
         state: &restore_state(image),
         image,
@@ -518,6 +520,7 @@ fn permits_and_passages_are_withdrawn_or_their_held_blocks_stopped_if_batches_ma
     assert_eq!(snapshot.trains[0].permit, [BlockId(0)]);
     assert_eq!(snapshot.passages, [create_passage((1, 1))]);
     let expected = [0, 1].map(|index| OnSightStop {
+        blocks: vec![BlockId(index)],
         train: TrainId(index),
         id: RestrictionId(u32::MAX - 1 - index),
     });

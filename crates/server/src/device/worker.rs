@@ -16,6 +16,7 @@ use super::burst::{BurstWrite, MIN_WRITES_PER_THREAD, choose_writer_count, write
 use super::read_queue::ReadQueue;
 use super::superseded::ConnectionIndex;
 use super::{Deliveries, DeviceMailbox, FlowBoard};
+use crate::epoch::SharedStatements;
 use crate::hooks::{DeviceContext, DeviceInterceptor};
 use crate::inbox::Inbox;
 use crate::lifecycle::Shutdown;
@@ -43,6 +44,7 @@ pub(crate) struct DeviceShared {
     pub inputs: Arc<Inbox<InputList>>,
     pub arrivals: Arc<Inbox<Vec<Arrival>>>,
     pub flow: Arc<FlowBoard>,
+    pub statements: SharedStatements,
     pub max_connection_count: usize,
     pub connection_index: Arc<Mutex<ConnectionIndex>>,
     pub poll_interval: Duration,
@@ -148,6 +150,10 @@ impl DeviceThread {
             {
                 self.ready
                     .push_connection(id, self.endpoint.is_authenticated(id));
+            }
+            if now >= next_sweep {
+                let statements = Arc::clone(&self.shared.statements.lock());
+                self.endpoint.set_statements(&statements);
             }
             self.read_connections(now);
             self.write_deliveries(&mut deliveries, now);

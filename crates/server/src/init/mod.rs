@@ -11,14 +11,14 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use vumara_authority::{DispatcherId, Layout, Parameters};
 use vumara_config::{
-    ClusterConfig, ClusterDirectory, FormatVersion, ObserverKeys, ProvisioningKeys,
+    ClusterConfig, ClusterDirectory, FormatVersion, ObserverKeys, ProvisioningKeys, RecoveryKey,
     ReplicaAddresses, ReplicaEntry, ReplicaKeys, Visibility, create_file, write_device_keys,
     write_toml,
 };
 use vumara_execution::{Implementation, create_genesis};
 use vumara_protocol::{
-    Checkpoint, ClusterId, DeviceId, DeviceRoster, Digest, MacKey, MasterSecret, REPLICA_COUNT,
-    ReplicaId, SnapshotImage,
+    Checkpoint, ClusterId, DeviceId, DeviceRoster, Digest, MacKey, MasterSecret, PublicKey,
+    RECOVERY_KEY_COUNT, REPLICA_COUNT, RecoveryKeys, ReplicaId, SnapshotImage,
 };
 use vumara_storage::{DataDirectory, FileSystem, LogOptions, OsFileSystem};
 
@@ -101,8 +101,9 @@ pub fn create_cluster_directory(
     Ok(ClusterConfig::load_installed(path)?)
 }
 
-/// The file `last_name` moves last, so its presence shows that the directory is complete.
-fn create_directory(
+/// Like [`create_cluster_directory`]. The file `last_name` moves last, so its presence shows that the
+/// directory is complete.
+pub fn create_directory(
     path: &Path,
     last_name: &str,
     write_files: impl FnOnce(&Path) -> Result<()>,
@@ -202,10 +203,11 @@ fn write_cluster(
     let genesis = create_genesis(&cluster.to_authority_configuration(Arc::clone(&options.layout)));
     cluster.genesis = genesis.checkpoint;
 
-    write_epoch_files(directory, &cluster, &options.layout, &genesis)?;
+    cluster.recovery_keys = Some(create_recovery_keys(directory, cluster_id, 0)?);
+    write_public_files(directory, &cluster, &options.layout, &genesis)?;
     for (replica, keys) in ReplicaId::all().zip(&replica_keys) {
-        write_replica_keys(directory, replica, keys)
-            .with_context(|| format!("cannot write the keys of replica={replica}"))?;
+        write_replica(directory, &cluster, replica, keys)
+            .with_context(|| format!("cannot create the directory of replica={replica}"))?;
     }
     let provisioning = ProvisioningKeys::new(
         cluster.cluster_id,
@@ -232,80 +234,79 @@ fn write_cluster(
     Ok(provisioning)
 }
 
-/// Writes all that belongs to one epoch: the public files, and for each replica a copy of them
-/// beside a new data directory.
-pub fn write_epoch_files(
+/// Creates the 3 private keys of `key_set` in `directory`, and returns the public ones.
+pub fn create_recovery_keys(
+    directory: &ClusterDirectory,
+    cluster_id: ClusterId,
+    key_set: u32,
+) -> Result<RecoveryKeys> {
+    let mut public_keys = [PublicKey([0; 32]); RECOVERY_KEY_COUNT];
+    for (index, public_key) in public_keys.iter_mut().enumerate() {
+        let path = directory.get_recovery_key_file(index);
+        *public_key = RecoveryKey::create_file(&path, cluster_id, rand::random())?;
+    }
+    Ok(RecoveryKeys {
+        key_set,
+        public_keys,
+    })
+}
+
+/// Writes an epoch's public files to `directory`, and to a new directory for each replica, beside
+/// its default configuration.
+pub fn write_public_files(
     directory: &ClusterDirectory,
     cluster: &ClusterConfig,
     layout: &Layout,
     genesis: &SnapshotImage,
 ) -> Result<()> {
     let layout_bytes = layout.to_bytes();
-    for (name, bytes) in [
-        (ClusterDirectory::LAYOUT_FILE, &layout_bytes),
-        (ClusterDirectory::GENESIS_FILE, &genesis.bytes),
-    ] {
-        create_file(&directory.0.join(name), Visibility::Public, |writer| {
-            writer.write_all(bytes)
-        })?;
+    let write_files = |path: &Path| {
+        // A hard link would let a later `cp` onto one copy overwrite all of them.
+        for (name, bytes) in [
+            (ClusterDirectory::LAYOUT_FILE, &layout_bytes),
+            (ClusterDirectory::GENESIS_FILE, &genesis.bytes),
+        ] {
+            create_file(&path.join(name), Visibility::Public, |it| {
+                it.write_all(bytes)
+            })?;
+        }
+        if cluster.number() > 0 {
+            cluster.write_changes(&path.join(ClusterDirectory::CHANGES_FILE))?;
+        }
+        let cluster_file = path.join(ClusterDirectory::CLUSTER_FILE);
+        write_toml(&cluster_file, Visibility::Public, cluster.initial())
+    };
+    write_files(&directory.0)?;
+    for replica in ReplicaId::all() {
+        let path = directory.get_replica_directory(replica);
+        fs::create_dir(&path).with_context(|| format!("cannot create {}", path.display()))?;
+        write_files(&path)?;
+        let config_path = directory.get_replica_file(replica);
+        write_toml(
+            &config_path,
+            Visibility::Public,
+            &ReplicaConfig::new(replica),
+        )?;
     }
-    write_toml(&directory.get_cluster_file(), Visibility::Public, cluster)?;
-    ReplicaId::all().try_for_each(|replica| {
-        write_replica(directory, cluster, replica)
-            .with_context(|| format!("cannot create the directory of replica={replica}"))
-    })
+    Ok(())
 }
 
-fn write_replica_keys(
-    directory: &ClusterDirectory,
-    replica: ReplicaId,
-    keys: &ReplicaKeys,
-) -> Result<()> {
-    let (path, config) = (
-        directory.get_replica_directory(replica),
-        ReplicaConfig::new(replica),
-    );
-    write_toml(
-        &directory.get_replica_file(replica),
-        Visibility::Public,
-        &config,
-    )?;
-    write_toml(&path.join(&config.key_file), Visibility::Secret, keys)?;
-    Ok(OsFileSystem.sync_directory(&path)?)
-}
-
+/// Adds the key file and a new data directory to the directory of `replica`.
 fn write_replica(
     directory: &ClusterDirectory,
     cluster: &ClusterConfig,
     replica: ReplicaId,
+    keys: &ReplicaKeys,
 ) -> Result<()> {
-    let path = directory.get_replica_directory(replica);
-    fs::create_dir(&path)?;
-    for name in [
-        ClusterDirectory::LAYOUT_FILE,
-        ClusterDirectory::GENESIS_FILE,
-    ] {
-        // A hard link would let a later `cp` onto one copy overwrite all of them.
-        let mut source = fs::File::open(directory.0.join(name))?;
-        create_file(&path.join(name), Visibility::Public, |writer| {
-            io::copy(&mut source, writer).map(drop)
-        })?;
-    }
-    let config = ReplicaConfig::new(replica);
-    write_toml(
-        &path.join(&config.cluster_file),
-        Visibility::Public,
-        cluster,
-    )?;
-    let identity = get_storage_identity(cluster, replica);
+    let config = ReplicaConfig::new(replica).resolve_paths(&directory.get_replica_file(replica));
     DataDirectory::initialize(
         Arc::new(OsFileSystem),
-        &path.join(&config.data_directory),
-        identity,
+        &config.data_directory,
+        get_storage_identity(cluster, replica),
         LogOptions::default(),
     )?;
-    cluster.pin_public_keys(&path.join(&config.data_directory))?;
-    Ok(OsFileSystem.sync_directory(&path)?)
+    cluster.pin_public_keys(&config.data_directory)?;
+    Ok(write_toml(&config.key_file, Visibility::Secret, keys)?)
 }
 
 fn write_device_files(
