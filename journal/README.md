@@ -56,6 +56,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [recovery-manifest](recovery-manifest.md): why a recovered epoch has new keys and recorded ancestors.
 - [reconfiguration](reconfiguration.md): changes of layout, roster, parameters and keys in a running cluster.
 - [master-secret-replacement](master-secret-replacement.md): how devices get a replica's new key without a visit.
+- [upgrade](upgrade.md): why one release ends at a checkpoint before the next begins, and the counterexamples to the first design.
 - [link-publication](link-publication.md): why replicas order their own signatures of a change's link.
 
 ## Operation and audit

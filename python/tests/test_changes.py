@@ -122,3 +122,24 @@ def test_a_signature_with_a_small_order_component_counts_in_a_link():
     assert not verify_signature(public_key, b"link", signature)
     assert verify_cofactored_signature(public_key, b"link", signature)
     assert not verify_cofactored_signature(public_key, b"other", signature)
+
+
+def test_a_train_keeps_its_session_and_permission_through_an_upgrade(tmp_path):
+    with LocalCluster(tmp_path, LAYOUT, PARAMETERS) as cluster, cluster.connect_client() as client:
+        train = register_train(client)
+        assert request_path(client, train, [0, 2]) == [0, 2]
+        earlier = train.certificate
+        binary, program = build_programs()["vumara"], tmp_path / "next"
+        program.write_text(f'#!/bin/sh\nexec {binary} "$@"\n')
+        for index in range(7):
+            config = cluster.directory / f"replica-{index}/replica.toml"
+            command = [binary, "upgrade", "stage", "--no-wait", f"--config={config}", program]
+            output = subprocess.run(command, check=True, capture_output=True, text=True).stdout
+        apply_change(cluster, "upgrade", f"--release {output.split('=')[1]}")
+
+        config = load_cluster(cluster.directory)
+        client.wait_until(lambda: client.cluster == config, TIMEOUT_S)
+        assert request_path(client, train, [0, 2, 4]) == [0, 2, 4]
+        assert train.certificate.answer.session == earlier.answer.session
+        assert earlier.verify_proofs(config)
+        assert "starting another release" in (cluster.directory / "replica-0.log").read_text()

@@ -1,8 +1,8 @@
 //! The change that ends one release and starts another.
 
-use crate::{Amendment, Change, ChangeRefusal};
+use crate::{Amendment, Change, ChangeRefusal, ClusterCommand};
 use borsh::{BorshDeserialize, BorshSerialize};
-use vumara_authority::Parameters;
+use vumara_authority::{Encoding, Parameters};
 use vumara_protocol::{
     AGREEMENT_QUORUM, Cluster, KEY_ACTIVATION_TICKS, PERIOD_TICKS, Release, ReplicaId, ReplicaMask,
     Signature, TrialStatement,
@@ -22,6 +22,18 @@ impl UpgradeChange {
     pub fn find_excused_replicas(&self) -> ReplicaMask {
         let signers: ReplicaMask = self.trial_signatures.iter().map(|it| it.0).collect();
         signers.complement()
+    }
+}
+
+impl ClusterCommand {
+    /// Returns the release that this command proposes. An upgrade fits into one part.
+    pub fn find_release(&self) -> Option<Release> {
+        match self {
+            Self::ProposeChange {
+                offset: 0, bytes, ..
+            } => Some(Change::decode(bytes).ok()?.upgrade?.release),
+            _ => None,
+        }
     }
 }
 

@@ -32,7 +32,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 /// A Byzantine-fault-tolerant movement-authority service for railways.
 #[derive(Parser)]
-#[command(name = "vumara", version)]
+#[command(name = "vumara", version = vumara_service::get_version())]
 struct Arguments {
     #[command(subcommand)]
     command: Command,

@@ -5,13 +5,13 @@ mod support;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 
 use support::*;
-use vumara_consensus::message::Message;
+use vumara_consensus::message::{Message, PEER_PROTOCOL_VERSION};
 use vumara_launcher::{ChildProcess, Signal};
 use vumara_protocol::{REPLICA_COUNT, ReplicaId, ReplicaMask};
 use vumara_server::{
@@ -138,6 +138,7 @@ fn replicas_and_an_observer_upgrade_twice_and_keep_grants_sessions_and_the_audit
     let _observer = cluster.start_observer();
     cluster.wait_for_audit_height(1);
     let mut train = cluster.connect_train();
+    let mut digests = Vec::new();
     for (number, name) in [(1, "first"), (2, "second")] {
         write_program(&cluster, name, "");
         let text = expect_status(&cluster, &format_stage_command(&cluster, 0, name), 0);
@@ -153,6 +154,7 @@ fn replicas_and_an_observer_upgrade_twice_and_keep_grants_sessions_and_the_audit
             "{text}"
         );
         wait_for_upgrade(&cluster, ALL, number);
+        digests.push(digest);
         assert_eq!(
             count_starts(&cluster, name, "replica --config"),
             REPLICA_COUNT
@@ -171,6 +173,14 @@ fn replicas_and_an_observer_upgrade_twice_and_keep_grants_sessions_and_the_audit
     let text = expect_status(&cluster, "audit verify --json --cluster .", 0);
     let summary: serde_json::Value = serde_json::from_str(&text).unwrap();
     assert_eq!(summary["gaps"], serde_json::json!([]), "{text}");
+    let text = expect_status(&cluster, "audit export --cluster .", 0);
+    for digest in digests {
+        assert_eq!(
+            text.matches(&digest).count(),
+            2,
+            "each dispatcher's command names the program"
+        );
+    }
 
     // The installed program runs the selected one, and every disk has the state.
     for index in ALL {
@@ -266,6 +276,12 @@ fn replicas_that_were_down_lack_the_program_or_have_an_empty_or_old_disk_follow_
     cluster.wait_for_status(6, "it names the missing program", |status| {
         (status.upgrade.missing_program).is_some_and(|it| it.to_string() == digest)
     });
+    let output = run_command(&cluster, "status --cluster .");
+    let expected = format!("Replicas [6] wait for `vumara upgrade stage` of program {digest}.");
+    assert!(
+        String::from_utf8_lossy(&output.stdout).contains(&expected),
+        "{output:?}"
+    );
     expect_status(&cluster, &format_stage_command(&cluster, 6, "second"), 0);
     fs::remove_dir_all(cluster.get_replica_path(5, "data")).unwrap();
     cluster.spawn_replica(5);
@@ -443,4 +459,20 @@ fn a_certificate_that_liars_give_to_one_replica_reaches_those_that_were_down_or_
             .all(|&index| get_status(&cluster, index).node.transfer_count > 0)
     );
     cluster.assert_path_is_held();
+}
+
+/// Two builds that cannot replace each other must not report one version.
+#[test]
+fn the_version_changes_with_the_peer_protocol_and_the_stored_formats() {
+    let output = run_vumara(Path::new("."), ["--version"]);
+    let text = String::from_utf8(output.stdout).unwrap();
+    let formats = (
+        PEER_PROTOCOL_VERSION,
+        vumara_storage::FORMAT_VERSION,
+        *vumara_execution::STATE_VERSIONS.end(),
+    );
+    assert_eq!(
+        (text.split(['+', '\n']).next().unwrap(), formats),
+        ("vumara 0.4.0", (5, 4, 4))
+    );
 }

@@ -179,7 +179,7 @@ fn start_threads(
     let http_listener = bind("http", config.listen.http, entry.addresses.http)?;
     let device_thread_count = config.devices.choose_thread_count(&cluster.roster);
     tracing::info!(
-        %replica, version = env!("CARGO_PKG_VERSION"), cluster_id = %cluster.cluster_id, epoch = cluster.epoch, implementation = entry.implementation,
+        %replica, version = vumara_service::get_version(), cluster_id = %cluster.cluster_id, epoch = cluster.epoch, implementation = entry.implementation,
         device_thread_count, max_connection_count, http = %http_listener.local_addr()?, "replica is starting"
     );
 

@@ -227,7 +227,7 @@ impl StatusBoard {
             cluster_id: cluster.cluster_id,
             epoch: cluster.epoch,
             configuration_number: cluster.number(),
-            version: env!("CARGO_PKG_VERSION").to_owned(),
+            version: vumara_service::get_version().to_owned(),
             upgrade: self.upgrade.lock().clone(),
             implementation: cluster.get_replica(self.replica).implementation.clone(),
             uptime_ms: self.started_at.elapsed().as_millis() as u64,

@@ -14,6 +14,7 @@ mod status;
 mod summary;
 mod system;
 pub mod upgrade;
+mod version;
 
 pub use adoption::{fetch_later_statements, store_statements};
 pub use device_port::probe_device_port;
@@ -26,6 +27,7 @@ pub use statements::fetch_statements;
 pub use status::{Alarm, ReplicaStatus, TrialStatus, UpgradeStatus, fetch_status};
 pub use summary::{ClusterSummary, ReplicaReport, ReplicaSummary};
 pub use system::{disable_core_dumps, read_available_bytes};
+pub use version::get_version;
 
 /// The content type of `/metrics`.
 pub const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";

@@ -1,6 +1,7 @@
 //! `vumara status`
 
 mod network;
+mod releases;
 
 use std::fs;
 use std::io::{self, Write};
@@ -189,6 +190,7 @@ fn write_table(output: &mut impl Write, summary: &ClusterSummary) -> Result<()> 
              If that lasts, run `vumara recover`: see \"Recovering from 3 or more lost disks\" in docs/operations.md."
         ));
     }
+    notes.extend(releases::list_release_lines(summary));
     let (margin, evidence) = match is_margin_unknown(summary) {
         true => (
             format!("unknown, at most {}", summary.fault_margin),

@@ -1,4 +1,4 @@
-//! Ends this release's ordering at an upgrade. `docs/design.md` has the argument.
+//! Ends this release's ordering at an upgrade. `docs/upgrades.md` has the argument.
 
 use super::Node;
 use super::receiving::{Violation, require};

@@ -82,6 +82,9 @@ pub enum EventDetail {
     ClusterCommand {
         dispatcher: DispatcherId,
         command: LoggedClusterCommand,
+        /// The release that the command proposes an upgrade to.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        release: Option<vumara_protocol::Release>,
         reply: Box<ClusterReply>,
     },
 }
@@ -326,6 +329,9 @@ impl<'a> EventDecoder<'a> {
                         Ok(stored) => LoggedClusterCommand::Stored(stored),
                         Err(_) => LoggedClusterCommand::Current(Encoding::decode(input.payload())?),
                     },
+                    release: ClusterCommand::decode(input.payload())
+                        .ok()
+                        .and_then(|it| it.find_release()),
                     reply: ClusterReply::decode(&answer.decision)?.into(),
                 }
             }

@@ -52,7 +52,7 @@ impl ProgramDescription {
     /// Describes this program.
     pub fn create_own() -> Self {
         Self {
-            version: env!("CARGO_PKG_VERSION").to_owned(),
+            version: vumara_service::get_version().to_owned(),
             state_versions: STATE_VERSIONS.collect(),
         }
     }
