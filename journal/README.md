@@ -63,6 +63,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 
 - [fault-margin](fault-margin.md): how the margin learns which replicas devices reach.
 - [control-room-curves-and-flags](control-room-curves-and-flags.md): drawing real track, and keeping trains' flags apart.
+- [control-room-network](control-room-network.md): how one page joins the observers of all areas.
 - [observer](observer.md): an audit log that public keys alone can verify.
 - [audit-completeness](audit-completeness.md): how the audit log survives restarts and retention.
 

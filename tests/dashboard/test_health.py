@@ -10,16 +10,17 @@ from dashboard_support import (
     fetch_api,
     wait_until,
 )
+from local_cluster import TIMEOUT_S
 from playwright.sync_api import expect
 
 
 def test_shows_killed_replicas_and_becomes_stale_without_a_quorum(cluster, page):
     margin, banner = page.locator("#margin"), page.locator("#stale-banner")
-    expect(margin).to_have_text("Fault margin 2 of 2")
+    expect(margin).to_have_text("Fault margin at most 2 of 2")
     for index, expected_margin in [(3, 1), (0, 0)]:
         cluster.processes[index].kill()
         expect(page.locator("#replicas tr").nth(1 + index)).to_contain_text("unreachable")
-        expect(margin).to_have_text(f"Fault margin {expected_margin} of 2")
+        expect(margin).to_have_text(f"Fault margin at most {expected_margin} of 2")
     expect(banner).to_be_hidden()
     # The notes must not blame the others once those report their broken links.
     wait_until(lambda: "peer_link_down" in fetch_api(page, "state").json()["replicas"][1]["alarms"])
@@ -40,14 +41,21 @@ def test_shows_killed_replicas_and_becomes_stale_without_a_quorum(cluster, page)
 
 @pytest.mark.parametrize("liars", [(2, 5)])
 def test_marks_lying_replicas_and_shows_the_true_state(cluster, page):
+    def is_margin_exhausted():
+        # A liar counts as failed only while it loses votes, which needs requests.
+        for _ in range(10):
+            trains[0].send_move([2, 4])
+            client.wait_for_answers(trains[0], timeout_s=TIMEOUT_S)
+        return page.locator("#margin").text_content() == "Fault margin 0 of 2"
+
     with cluster.connect_client() as client:
-        create_deadlock(client)
+        trains = create_deadlock(client)
+        wait_until(is_margin_exhausted)
     expect(page.locator("#cycles")).to_contain_text("Trains 1 → 2 → 1")
     rows = page.locator("#replicas tr")
     expect(rows.filter(has=page.locator("td.warning:last-child"))).to_have_text(
         [re.compile("^2"), re.compile("^5")]
     )
-    expect(page.locator("#margin")).to_have_text("Fault margin 0 of 2")
     expect(page.locator("#stale-banner")).to_be_hidden()
 
 

@@ -48,6 +48,16 @@ def test_shows_a_later_release_and_isolates_a_defective_observer(browser, networ
     train = create_train(1, [2], "waiting", {"kind": "later_reason"}) | {"later_field": 1}
     report = create_report(CLUSTER_IDS["east"], layout, [train])
     report["railway"] |= {"alarm_count": 1, "alarms": [{"kind": "later_alarm", "block": 2}]}
+    closure = {"kind": "closure", "owner": 0, "first_block": 1, "block_count": 1}
+    report["railway"] |= {"restriction_count": 1, "unprotected_closure_count": 1}
+    track = {"state": "occupied", "block": 1}
+    report["railway"]["restrictions"] = [closure | {"id": 7, "track": track}]
+    west_report = json.loads(gzip.decompress(west.bodies["/v1/report"]))
+    west_report["railway"]["restriction_count"] = 20
+    west_report["railway"]["restrictions"] = [
+        closure | {"id": index, "track": {"state": "clear"}} for index in range(20)
+    ]
+    west.set_body("report", west_report)
     defects = {
         "segment=6 is not below count=6": ("railway", "trains", [create_train(1, [6])]),
         "train=2 is not below count=2": ("railway", "trains", [create_train(2, [0])]),
@@ -67,6 +77,8 @@ def test_shows_a_later_release_and_isolates_a_defective_observer(browser, networ
         east.set_body("report", report)
         expect(page.locator("#alarms li")).to_have_text("E2later_alarm")
         expect(page.locator("#standing li")).to_have_text("Train 1Waiting 1 slater_reason")
+        expect(page.locator("#restrictions h2")).to_contain_text("1 NOT PROTECTED of 21")
+        expect(page.locator("#restrictions li").first).to_contain_text("PROTECTED: E1 is occupied")
         search_for(page, "1")
         # 0.1 degrees are 11,119.5 m, and the middle of E1 is 600 m further.
         page.wait_for_url("**/#train=1&x=11719.5&y=0.0&*")

@@ -185,7 +185,7 @@ def test_shows_a_dead_area_as_dead_and_keeps_the_other_live(railway, page):
     impose_restrictions(railway.gateways[1], [commands.Closure((2,))])
     railway.wait_for_text(page.locator("#restrictions"), "Closure of E2.*In force")
     expect(banner).to_be_hidden()
-    expect(page.locator("#margin")).to_have_text("Fault margin 2 of 2")
+    expect(page.locator("#margin")).to_contain_text("2 of 2")
     wait_until(lambda: page.evaluate(COUNT_PIXELS, OCCUPIED_COLOR) > 0)
 
     observer.send_signal(signal.SIGSTOP)

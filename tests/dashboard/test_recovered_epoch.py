@@ -3,11 +3,17 @@
 import shutil
 import subprocess
 
-from dashboard_support import impose_restrictions, register_trains, search_for
+from dashboard_support import (
+    impose_restrictions,
+    register_trains,
+    report_states,
+    search_for,
+    with_long_lifetimes,
+)
 from local_cluster import TIMEOUT_S, build_programs
 from playwright.sync_api import expect
 
-from vumara import commands
+from vumara import SensorState, commands, load_cluster
 
 
 def recover_cluster(cluster):
@@ -56,3 +62,21 @@ def test_an_open_page_follows_the_new_epoch(cluster, page):
     expect(page.locator("#age")).to_contain_text("Live")
     expect(page.locator("#stop-banner")).to_be_visible()
     expect(page.locator("#selection")).to_contain_text("Held by train 0")
+
+
+@with_long_lifetimes
+def test_a_fenced_block_is_an_alarm_only_until_its_sensor_reports(cluster, request):
+    with cluster.connect_client() as client:
+        report_states(client, [client.add_sensor(0)], {0: SensorState.CLEAR})
+        client.execute_command(client.add_dispatcher(0), commands.ShowBlock(0), TIMEOUT_S)
+    recover_cluster(cluster)
+    page = request.getfixturevalue("page")
+    alarms = page.locator("#alarms")
+    expect(alarms).to_contain_text("WestSensor silent")
+    cluster.config = load_cluster(cluster.directory)
+    with cluster.connect_client() as client:
+        report_states(client, [client.add_sensor(0)], {0: SensorState.CLEAR})
+    expect(alarms).to_contain_text("Blocks fenced after a recovery: 1.")
+    expect(alarms).not_to_contain_text("West")
+    search_for(page, "West")
+    expect(page.locator("#selection")).to_contain_text("Sensor: fenced")

@@ -19,7 +19,7 @@ export function createRow(left, note, className = "muted") {
 }
 
 /** `rows` are pairs of a key and the row's children. `isPartial` means that an area is not live. */
-function updateList({ id, title, totalCount, className, rows, isPartial, note = formatCount(totalCount) }) {
+function updateList({ id, title, totalCount, className, rows, isPartial, remark = "", note = formatCount(totalCount) }) {
   const omittedCount = totalCount - rows.length;
   updatePanel(
     id,
@@ -27,6 +27,7 @@ function updateList({ id, title, totalCount, className, rows, isPartial, note = 
     createElement("ul", "", ...arrangeRows(id, new Map(rows.map(([key, children]) => [String(key), children])))),
     omittedCount ? createElement("p", "muted", `and ${formatCount(omittedCount)} more`) : "",
     totalCount ? "" : createElement("p", "muted", isPartial ? "None in the live areas. Unknown in the others." : "None"),
+    remark && createElement("p", "warning", remark),
   );
 }
 
@@ -82,6 +83,7 @@ export function updateRailway(describer, railway, isPartial) {
     rows: railway.restrictions.map((restriction) => [restriction.id, describeRestriction(describer, restriction)]),
     note: [...restrictionNotes, formatCount(railway.restriction_count)].join(" of ") });
   updateList({ id: "alarms", title: "Sensor alarms", totalCount: railway.alarm_count, className: "critical", isPartial,
+    remark: railway.fenced_count ? `Blocks fenced after a recovery: ${formatCount(railway.fenced_count)}. They become clear by themselves.` : "",
     rows: railway.alarms.map(({ kind, block }) =>
       [block, [createRow([describer.linkBlock(block)], SENSOR_ALARMS[kind] ?? kind, kind === "silent" ? "warning" : "critical")]]) });
 }
@@ -94,7 +96,9 @@ export function describeMargin(cluster) {
   const servingCount = healthyReplicas.filter((replica) => !replica.device_fault).length;
   if (healthyReplicas.length >= 5 && servingCount < 3) return ["critical", "Devices reach fewer than 3 replicas"];
   if (margin < 0) return ["critical", "Fewer than 5 healthy replicas"];
-  return [["critical", "warning"][margin] ?? "good", `Fault margin ${margin} of 2`];
+  // Until devices send, nothing shows that they reach any replica.
+  const [className, bound] = cluster.has_heard_devices === false ? ["muted", "at most "] : ["good", ""];
+  return [["critical", "warning"][margin] ?? className, `Fault margin ${bound}${margin} of 2`];
 }
 
 function listReplicaNotes(replica, replicas) {

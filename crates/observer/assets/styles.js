@@ -31,6 +31,7 @@ export const TRACK_STYLES = [
   DEAD_STYLE,
   { label: "Authority", color: "#35c46f", width: 3, size: 1, mask: OCCUPIED | UNKNOWN | HELD, value: HELD },
   { label: "Occupied", color: "#ff5252", width: 4, size: 1, mask: OCCUPIED | ALARM, value: OCCUPIED },
+  { label: "Fenced", color: "#b59a6a", width: 2, size: 1, mask: UNKNOWN | ALARM, value: UNKNOWN, dash: [6, 3] },
   ALARM_STYLE,
 ];
 

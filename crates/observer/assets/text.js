@@ -115,6 +115,7 @@ export class Describer {
       case "closed": return [block, " is closed by ", this.linkRestriction(reason.restriction)];
       case "occupied": return [block, " is occupied"];
       case "unknown": return [block, " has no valid sensor report"];
+      case "fenced": return [block, " is fenced after a recovery"];
       case "awaiting_clear": return [block, " was only just released"];
       case "block_stopped": return [block, " is under a stop order"];
       case "stop_order": return ["Ordered to stop by ", this.linkRestriction(reason.restriction)];

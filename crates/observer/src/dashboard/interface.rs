@@ -62,6 +62,8 @@ pub struct AreaRailway {
     pub trains: Vec<TrainPart>,
     #[serde(with = "hex")]
     pub block_flags: Vec<u8>,
+    #[serde(default)]
+    pub fenced_count: u32,
     pub alarm_count: u32,
     /// The most urgent first.
     pub alarms: Vec<Value>,

@@ -172,6 +172,7 @@ impl Dashboard {
             "stale_age_ms": STALE_AGE_MS,
             "error": error,
             "fault_margin": summary.as_ref().map(|summary| summary.fault_margin),
+            "has_heard_devices": summary.as_ref().map(|summary| summary.has_heard_devices),
             "replicas": replicas,
             "audit": {
                 "first_batch": log.first_batch,

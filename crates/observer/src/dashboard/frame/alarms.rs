@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use vumara_authority::{BlockId, BlockRecord, TrainId};
+use vumara_authority::{BlockId, BlockRecord, Fence, TrainId};
 
 use super::{Frame, OccupancyTracker};
 use crate::dashboard::trains::iter_occupancies_ahead;
@@ -66,6 +66,19 @@ impl Frame {
         times_ms
     }
 
+    fn find_fence(&self, block: BlockId) -> Option<&Fence> {
+        let fences = &self.snapshot.fences;
+        Some(&fences[fences.binary_search_by_key(&block, |it| it.block).ok()?])
+    }
+
+    /// Whether only a recovery's fence is known to keep `block` from being clear (rule 28). That is no
+    /// alarm, unless the sensor has not reported in this epoch, or since the fence could end.
+    pub(super) fn is_fenced(&self, block: BlockId) -> bool {
+        let min_end_ms = (self.snapshot.batch_time_ms).saturating_sub(self.report_max_age_ms);
+        self.snapshot.blocks[block.index()] == BlockRecord::Disturbed
+            && (self.find_fence(block)).is_some_and(|it| it.ends_at_ms >= Some(min_end_ms))
+    }
+
     pub(super) fn find_alarm(&self, block: BlockId) -> Option<SensorAlarm> {
         let is_just_released = || {
             (self.snapshot.releases)
@@ -78,6 +91,8 @@ impl Frame {
                 Some(SensorAlarm::OccupancyAhead)
             }
             BlockRecord::Silent => Some(SensorAlarm::Silent),
+            BlockRecord::Disturbed if self.is_fenced(block) => None,
+            BlockRecord::Disturbed if self.find_fence(block).is_some() => Some(SensorAlarm::Silent),
             BlockRecord::Disturbed => Some(SensorAlarm::Disturbed),
             BlockRecord::Occupied
                 if self.holders[block.0 as usize].is_none() && !is_just_released() =>

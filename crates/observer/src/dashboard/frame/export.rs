@@ -24,6 +24,7 @@ impl Frame {
                 .filter_map(|it| self.export_train(it))
                 .collect(),
             block_flags: self.map[4 * self.trains.len()..].to_vec(),
+            fenced_count: self.read_overview("fenced_count"),
             alarm_count: self.read_overview("alarm_count"),
             alarms: self.read_overview("alarms"),
             restriction_count: self.read_overview("restriction_count"),

@@ -175,6 +175,7 @@ impl Frame {
                     .map(|segment| self.layout.segment_block(segment))
                     .filter(|&block| self.layout.is_retired(block)),
             },
+            Reason::Unknown { block } if self.is_fenced(block) => Reason::Fenced { block },
             reason => reason,
         };
         condition.reason = condition.reason.map(explain_reason);

@@ -83,6 +83,7 @@ impl Frame {
             "train_names_hash": hash_names(&self.list_train_names()),
             "height": self.batch.height,
             "time_ms": self.batch.time_ms,
+            "fenced_count": self.snapshot.fences.iter().filter(|it| self.is_fenced(it.block)).count(),
             "alarm_count": alarms.len(),
             "alarms": Vec::from_iter(limit_list(alarms).iter().map(|(kind, block)| json!({ "kind": kind, "block": block }))),
             "restriction_count": restrictions.len(),
@@ -165,6 +166,7 @@ impl Frame {
             BlockRecord::Silent => "silent",
             BlockRecord::Clear { .. } => "clear",
             BlockRecord::Occupied => "occupied",
+            BlockRecord::Disturbed if self.is_fenced(block) => "fenced",
             BlockRecord::Disturbed => "disturbed",
         };
         if self.layout.is_retired(block) {

@@ -153,6 +153,7 @@ impl JoinedState {
             .build_overview(|train| self.summarize_train(train));
         railway["time_ms"] = json!(self.time_ms);
         railway["train_names_hash"] = json!(hash_names(&self.train_names));
+        railway["fenced_count"] = add_counts(|it| it.fenced_count);
         railway["alarm_count"] = add_counts(|it| it.alarm_count);
         railway["alarms"] = self.merge_lists(|it| &it.alarms, rank_alarm, MAX_LIST_LENGTH);
         railway["restriction_count"] = add_counts(|it| it.restriction_count);

@@ -112,6 +112,10 @@ pub enum Reason {
     Unknown {
         block: BlockId,
     },
+    /// A recovery keeps the block from being clear.
+    Fenced {
+        block: BlockId,
+    },
     AwaitingClear {
         block: BlockId,
     },
