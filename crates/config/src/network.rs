@@ -96,14 +96,14 @@ fn resolve_path(listing_file: &Path, path: &Path) -> PathBuf {
 }
 
 impl AreaEntry {
-    /// Reads the area's cluster file and stored manifests, without its changes. `network_file` lists the area.
+    /// Reads the area's cluster file, without stored manifests or changes. `network_file` lists the area.
     pub fn load_initial_cluster(&self, network_file: &Path) -> Result<ClusterConfig, ConfigError> {
-        let mut cluster = ClusterConfig::load_initial(&self.locate_cluster(network_file))?;
-        cluster.adopt_stored_statements(&cluster.get_link_directory());
-        self.check_cluster(cluster)
+        self.check_cluster(ClusterConfig::load_initial(
+            &self.locate_cluster(network_file),
+        )?)
     }
 
-    /// Like [`Self::load_initial_cluster`], with the changes.
+    /// Like [`Self::load_initial_cluster`], with both.
     pub fn load_cluster(&self, network_file: &Path) -> Result<ClusterConfig, ConfigError> {
         self.check_cluster(ClusterConfig::load(&self.locate_cluster(network_file))?)
     }

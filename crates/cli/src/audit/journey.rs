@@ -47,6 +47,12 @@ pub fn write_journey(
         let area = coverage
             .area
             .map_or_else(String::new, |it| format!(" of {it}"));
+        let epoch = coverage
+            .summary
+            .as_ref()
+            .map(|it| it.epoch)
+            .filter(|&it| it > 0);
+        let area = area + &epoch.map_or_else(String::new, |it| format!(" in epoch {it}"));
         match &coverage.summary {
             Some(summary) => writeln!(
                 output,

@@ -278,7 +278,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 block: None,
                 has_all_reports: reports,
             };
-            let logs = AreaLogs::locate(&log)?;
+            let logs = AreaLogs::locate_all_epochs(&log)?;
             let coverages = logs.merge_events(interval.to_interval(), filter, |area, value| {
                 write_json(output, &InArea { area, value })
             })?;
@@ -290,7 +290,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             train,
             json,
         } => {
-            let (logs, bounds) = (AreaLogs::locate(&log)?, interval.to_interval());
+            let (logs, bounds) = (AreaLogs::locate_all_epochs(&log)?, interval.to_interval());
             journey::write_journey(
                 output,
                 &logs,

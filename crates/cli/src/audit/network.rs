@@ -30,6 +30,7 @@ struct AreaLog {
 pub struct AreaLogs {
     areas: Vec<AreaLog>,
     implementation: Implementation,
+    has_selected_epoch: bool,
 }
 
 /// One area's result, and why it is incomplete.
@@ -93,6 +94,7 @@ impl AreaLogs {
         Ok(Self {
             areas,
             implementation: arguments.log.implementation.clone(),
+            has_selected_epoch: arguments.epoch.is_some(),
         })
     }
 
@@ -183,6 +185,36 @@ impl AreaLogs {
         check_coverages(&coverages, allows_gaps && are_usable)
     }
 
+    /// Returns the part of `interval` in the epoch at `index`, if there is one. It is open at an end at
+    /// which another epoch of the area continues it.
+    fn clip_interval(&self, index: usize, mut interval: Interval) -> Option<Interval> {
+        let find_boundary_ms = |later_index: usize| {
+            let (earlier, later) = (
+                &self.areas[later_index.checked_sub(1)?],
+                self.areas.get(later_index)?,
+            );
+            let (config, _) = later
+                .source
+                .as_ref()
+                .ok()
+                .filter(|_| earlier.name == later.name)?;
+            Some(config.genesis.batch.time_ms)
+        };
+        let (start_ms, end_ms) = (find_boundary_ms(index), find_boundary_ms(index + 1));
+        if start_ms.is_some_and(|it| interval.to_ms <= it)
+            || end_ms.is_some_and(|it| interval.from_ms > it)
+        {
+            return None;
+        }
+        if start_ms.is_some_and(|it| interval.from_ms <= it) {
+            interval.from_ms = Interval::ALL.from_ms;
+        }
+        if end_ms.is_some_and(|it| interval.to_ms > it) {
+            interval.to_ms = Interval::ALL.to_ms;
+        }
+        Some(interval)
+    }
+
     /// Replays all logs at once, and passes their events to `visit` in the order of their batch times.
     pub fn merge_events(
         &self,
@@ -190,15 +222,16 @@ impl AreaLogs {
         filter: EventFilter,
         mut visit: impl FnMut(Option<&str>, &Event) -> Result<()>,
     ) -> Result<Vec<Coverage<'_>>> {
-        let heights = (interval.from_height, interval.to_height);
         ensure!(
-            self.areas.len() == 1
-                || heights == (Interval::ALL.from_height, Interval::ALL.to_height),
-            "each area has its own heights: use --from and --to, or pass one area as --cluster"
+            self.areas.len() == 1 || !has_heights(interval),
+            "each area and epoch has its own heights: use --from and --to, or pass one area as --cluster, and --epoch"
         );
         let mut coverages = thread::scope(|scope| {
             let (mut queues, mut threads) = (Vec::new(), Vec::new());
-            for area in &self.areas {
+            for (index, area) in self.areas.iter().enumerate() {
+                let Some(interval) = self.clip_interval(index, interval) else {
+                    continue;
+                };
                 let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_EVENT_COUNT);
                 let replay = move |log: &mut AuditLog| {
                     (filter.train).map_or(Ok(()), |train| check_train(log, train))?;
@@ -216,7 +249,9 @@ impl AreaLogs {
             }
             anyhow::Ok(Vec::from_iter(threads.into_iter().map(join_replay)))
         })?;
-        compare_extents(&mut coverages, interval);
+        if !self.has_selected_epoch && !has_heights(interval) {
+            compare_extents(&mut coverages, interval);
+        }
         Ok(coverages)
     }
 }
@@ -228,31 +263,49 @@ fn join_replay<T>(thread: thread::ScopedJoinHandle<'_, T>) -> T {
 /// Without a start or an end, one log is complete by itself. In a network it also must reach as far as the others.
 fn compare_extents(coverages: &mut [Coverage<'_>], interval: Interval) {
     let summaries = coverages.iter().flat_map(|it| &it.summary);
-    let end_ms = summaries.map(|it| it.last_batch.time_ms).max().unwrap_or(0);
-    let first_batches = coverages
-        .iter()
-        .flat_map(|it| &it.summary)
-        .map(|it| it.first_batch);
-    let start_ms = first_batches.map(|it| it.time_ms).min().unwrap_or(0);
-    for coverage in coverages.iter_mut().filter(|it| it.area.is_some()) {
-        let Some(summary) = &coverage.summary else {
-            continue;
-        };
-        let (first, last) = (summary.first_batch, summary.last_batch);
-        if interval.from_ms == 0 && first.height > 0 && first.time_ms > start_ms {
-            coverage.omissions.push(format!(
-                "the log of its epoch starts at {}, after another area's: pass --from",
-                format_time(first.time_ms)
-            ));
+    let end_ms = summaries
+        .clone()
+        .map(|it| it.last_batch.time_ms)
+        .max()
+        .unwrap_or(0);
+    let start_ms = summaries
+        .map(|it| it.first_batch.time_ms)
+        .min()
+        .unwrap_or(0);
+    for epochs in coverages.chunk_by_mut(|first, second| first.area == second.area) {
+        let mut omissions = Vec::new();
+        if let Some(summary) = epochs[0].summary.as_ref().filter(|_| interval.from_ms == 0) {
+            let first = summary.first_batch;
+            let time = format_time(first.time_ms);
+            if summary.epoch > 0 {
+                omissions.push(format!(
+                    "its log is read from {time} in epoch={}: pass --from, or use an earlier epoch's cluster file",
+                    summary.epoch
+                ));
+            } else if first.height > 0 && first.time_ms > start_ms {
+                omissions.push(format!(
+                    "its log starts at {time}, after another area's: pass --from"
+                ));
+            }
         }
-        if interval.to_ms == u64::MAX && last.time_ms + MAX_END_DIFFERENCE_MS < end_ms {
-            coverage.omissions.push(format!(
+        let last_epoch = &mut epochs[epochs.len() - 1];
+        if let Some(ReplaySummary { last_batch, .. }) = last_epoch.summary
+            && interval.to_ms == u64::MAX
+            && last_batch.time_ms + MAX_END_DIFFERENCE_MS < end_ms
+        {
+            omissions.push(format!(
                 "its log ends at {}, and another area's at {}: the area or its observer was down",
-                format_time(last.time_ms),
+                format_time(last_batch.time_ms),
                 format_time(end_ms)
             ));
         }
+        last_epoch.omissions.extend(omissions);
     }
+}
+
+fn has_heights(interval: Interval) -> bool {
+    (interval.from_height, interval.to_height)
+        != (Interval::ALL.from_height, Interval::ALL.to_height)
 }
 
 fn format_omission(area: Option<&str>, omission: impl std::fmt::Display) -> String {

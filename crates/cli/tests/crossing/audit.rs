@@ -1,6 +1,7 @@
 //! `vumara audit` on the logs of two areas.
 
 use std::fs;
+use std::path::Path;
 use std::process::{Command, Stdio};
 
 use serde_json::Value;
@@ -11,8 +12,7 @@ use crate::network::{RunningNetwork, create_line};
 use crate::support::{BINARY, assert_refused, run_vumara, wait_until};
 use crate::train::{Train, run_to_ends};
 
-fn start_observer(network: &RunningNetwork, area: usize) -> ChildProcess {
-    let directory = &network.directories[area].0;
+pub fn start_observer(directory: &Path) -> ChildProcess {
     let mut command = Command::new(BINARY);
     command.args(["observer", "--listen=127.0.0.1:0", "--cluster"]);
     command.arg(directory).stdout(Stdio::null());
@@ -26,7 +26,8 @@ fn journey_joins_the_logs_and_names_an_area_whose_log_is_incomplete() {
         let line = format!("audit {arguments} --cluster=.");
         run_vumara(network.directory.path(), line.split(' '))
     };
-    let [_west_observer, east_observer] = [0, 1].map(|area| start_observer(&network, area));
+    let [_west_observer, east_observer] =
+        [0, 1].map(|area| start_observer(&network.directories[area].0));
     let mut train = Train::register(&network, 0, 1, 0..=4, u64::MAX);
     run_to_ends(&network, std::slice::from_mut(&mut train));
     train.wait_for_holdings(&network, &[0, 1]);

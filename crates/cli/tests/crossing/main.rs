@@ -5,7 +5,10 @@ mod changes;
 mod console;
 mod dispatcher;
 mod failures;
+#[path = "../support/follower.rs"]
+mod follower;
 mod network;
+mod recovery;
 mod routes;
 mod stops;
 #[path = "../support/mod.rs"]
