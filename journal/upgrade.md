@@ -35,6 +35,8 @@ replaced binary win over the record. A review before any code found these proble
 
 - Marking the record complete by one rename. The model disk, which may keep any subset of unsynced name changes, lost both names at operation 43, and the replica
   then ran as if it had never upgraded. Now the complete record is synced before the pending one goes.
+- Discarding the log also discards the votes that certify the snapshot. Until the next release had logged its own, a disaster recovery found 4 intact logs and no
+  certified state. It now reads the upgrade record, whose certificate proves the exported state.
 - Passing the device listener as standard input, which needs no `unsafe`, collides with the control channel of the harness's faulty replicas. Those bind again.
 - `exec` must run on the main thread. The parent-death signal belongs to the thread, so a successor of another thread would outlive its supervisor.
 

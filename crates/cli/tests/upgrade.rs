@@ -11,13 +11,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 
 use support::*;
+use vumara_config::ClusterConfig;
 use vumara_consensus::message::{Message, PEER_PROTOCOL_VERSION};
 use vumara_launcher::{ChildProcess, Signal};
 use vumara_protocol::{REPLICA_COUNT, ReplicaId, ReplicaMask};
 use vumara_server::{
-    Hooks, PeerContext, PeerInterceptor, ReplicaConfig, ReplicaStatus, fetch_status, run_replica,
+    Hooks, PeerContext, PeerInterceptor, ReplicaConfig, ReplicaStatus, fetch_status,
+    get_storage_identity, import_pending_upgrade, open_installation, run_replica,
 };
 use vumara_service::{Shutdown, ThreadGroup};
+use vumara_storage::OsFileSystem;
 
 const ALL: std::ops::Range<usize> = 0..REPLICA_COUNT;
 
@@ -475,4 +478,90 @@ fn the_version_changes_with_the_peer_protocol_and_the_stored_formats() {
         (text.split(['+', '\n']).next().unwrap(), formats),
         ("vumara 0.4.0", (5, 4, 4))
     );
+}
+
+/// Deletes the data of all but `survivor_indexes`, and installs the next epoch without accepting a loss.
+fn recover_from_4_disks(cluster: &mut LocalCluster, survivor_indexes: &[usize]) {
+    for index in ALL {
+        if !survivor_indexes.contains(&index) {
+            fs::remove_dir_all(cluster.get_replica_path(index, "data")).unwrap();
+        }
+        let line = format!(
+            "recover collect --config replica-{index}/replica.toml --output evidence-{index}"
+        );
+        expect_status(cluster, &line, 0);
+    }
+    let evidence: String = ALL.map(|index| format!(" evidence-{index}")).collect();
+    let keys = "--recovery-key recovery-0.key --recovery-key recovery-1.key";
+    expect_status(
+        cluster,
+        &format!("recover --cluster cluster.toml {keys} --output epoch-1{evidence}"),
+        0,
+    );
+    expect_status(cluster, "recover install --cluster cluster.toml epoch-1", 0);
+    for index in ALL {
+        let line = format!(
+            "recover install --config replica-{index}/replica.toml epoch-1/replica-{index}"
+        );
+        expect_status(cluster, &line, 0);
+    }
+    cluster.config = ClusterConfig::load(&cluster.directory.0).unwrap();
+}
+
+#[test]
+fn a_recovery_finds_the_state_that_only_upgrade_certificates_prove() {
+    let mut cluster = start_cluster();
+    write_program(&cluster, "failing", r#"[ "$1" = replica ] && exit 9"#);
+    let digest = stage_program(&cluster, ALL, "failing");
+    prepare_change(&cluster, &format!("--release {digest}"));
+    schedule_upgrade(&cluster);
+    let mut indexes = Vec::new();
+    wait_until("4 replicas have executed the program", || {
+        indexes = Vec::from_iter(
+            ALL.filter(|&index| cluster.poll_exit_code(index) == Some(9))
+                .take(4),
+        );
+        indexes.len() == 4
+    });
+    ALL.for_each(|index| cluster.kill_replica(index));
+    // Each has converted its directory, and has not yet heard a peer.
+    for &index in &indexes {
+        let path = cluster.get_replica_path(index, "replica.toml");
+        let config = ReplicaConfig::load(&path).unwrap().resolve_paths(&path);
+        let installation = open_installation(Arc::new(OsFileSystem), &path, &config).unwrap();
+        let identity = get_storage_identity(&cluster.config, create_id(index));
+        import_pending_upgrade(
+            &installation,
+            Arc::new(OsFileSystem),
+            &config.data_directory,
+            identity,
+        )
+        .unwrap();
+    }
+    recover_from_4_disks(&mut cluster, &indexes);
+    cluster.start_replicas(ALL);
+    cluster.assert_path_is_held();
+}
+
+#[test]
+fn an_upgraded_cluster_recovers_with_the_installing_program_and_upgrades_again() {
+    let mut cluster = start_cluster();
+    write_program(&cluster, "first", "");
+    let digest = stage_program(&cluster, ALL, "first");
+    apply_change(&cluster, &format!("--release {digest}"));
+    wait_for_upgrade(&cluster, ALL, 1);
+    (4..7).for_each(|index| cluster.kill_replica(index));
+    recover_from_4_disks(&mut cluster, &[0, 1, 2, 3]);
+    cluster.start_replicas(4..7);
+    wait_for_upgrade(&cluster, ALL, 0);
+    cluster.assert_path_is_held();
+    let pin = fs::read_to_string(cluster.get_replica_path(4, "programs/pinned")).unwrap();
+    assert!(pin.starts_with("1 0 ") && !pin.contains(&digest), "{pin}");
+
+    apply_change(&cluster, &format!("--release {digest}"));
+    wait_for_upgrade(&cluster, ALL, cluster.config.number() + 1);
+    cluster.kill_replica(4);
+    cluster.start_replicas([4]);
+    assert_eq!(count_starts(&cluster, "first", "replica-4/"), 3);
+    cluster.assert_path_is_held();
 }

@@ -14,7 +14,7 @@ use vumara_config::{
 };
 use vumara_protocol::{ClusterId, PublicKey, ReplicaId, SignedStatement};
 use vumara_server::{LAST_MOVE_FILE, ReplicaConfig, StopMarker};
-use vumara_storage::Salvage;
+use vumara_storage::{Salvage, UpgradeFile};
 
 use crate::machine::{ServiceOwner, get_new_key_name, lock_data_directory};
 use crate::manifest::MAX_UNVERIFIED_KEY_COUNT;
@@ -239,6 +239,7 @@ pub(super) fn list_data_files(directory: &Path) -> Result<Vec<PathBuf>> {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         !path.is_dir()
             && (Salvage::is_storage_file(&name)
+                || UpgradeFile::NAMES.contains(&&*name)
                 || [ClusterDirectory::CHANGES_FILE, LAST_MOVE_FILE].contains(&&*name))
     });
     Ok(paths)

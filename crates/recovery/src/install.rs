@@ -21,6 +21,7 @@ use vumara_storage::{DataDirectory, FileSystem, LogOptions, OsFileSystem, Salvag
 use crate::collect::{copy_file, list_data_files, move_path, read_machine_statements};
 use crate::machine::{ServiceOwner, get_new_key_name, list_new_key_files, lock_data_directory};
 use crate::signing::check_signatures;
+use crate::upgrades::pin_running_program;
 
 const REPLICA_FILE: &str = "replica.toml";
 /// Those that an epoch replaces, besides the cluster file.
@@ -250,6 +251,7 @@ pub fn install_epoch(config_path: &Path, source_directory: &Path) -> Result<Inst
     written_paths.extend(list_data_files(&config.data_directory)?);
     written_paths.extend([config_path.to_owned(), data_backup, pinned_keys]);
     owner.take_paths(written_paths)?;
+    pin_running_program(config_path, &config)?;
     // Another machine with this key and a new log would be a second copy of the replica.
     _ = fs::remove_file(
         source_directory.join(get_new_key_name(cluster.get_replica(replica).public_key)),

@@ -15,6 +15,7 @@ mod signing;
 mod survivor;
 #[cfg(test)]
 mod tests;
+mod upgrades;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};

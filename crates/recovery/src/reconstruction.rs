@@ -11,6 +11,7 @@ use vumara_execution::{Implementation, StateMachine};
 use vumara_protocol::{BatchId, MATCH_QUORUM, SnapshotImage};
 
 use super::survivor::Survivor;
+use super::upgrades::import_certified_state;
 use super::{AuditTail, SurvivorReport, audit_log, conflicts, genesis};
 
 /// Something that the old epoch had, and that the new one lacks.
@@ -93,6 +94,20 @@ impl Inputs<'_> {
                 errors: survivor.errors.clone(),
             })
             .collect();
+        let mut upgraded_snapshots = Vec::new();
+        for (report, survivor) in reports.iter_mut().zip(self.survivors) {
+            for record in &survivor.upgrades {
+                match import_certified_state(&mut evidence, record) {
+                    Ok(Some(image)) => {
+                        let height = image.checkpoint.batch.height;
+                        report.snapshot_height = report.snapshot_height.max(Some(height));
+                        upgraded_snapshots.push(image);
+                    }
+                    Ok(None) => {}
+                    Err(error) => report.errors.push(format!("an upgrade record: {error:#}")),
+                }
+            }
+        }
         // One survivor's snapshot may be certified by another's log, so all logs come first.
         let mut snapshots: BTreeMap<_, _> = self.trusted_snapshots.iter().collect();
         for (report, survivor) in reports.iter_mut().zip(self.survivors) {
@@ -104,6 +119,12 @@ impl Inputs<'_> {
                 }
             }
         }
+        // The certified snapshot of that batch may still have the outgoing release's format.
+        snapshots.extend(
+            upgraded_snapshots
+                .iter()
+                .map(|it| (&it.checkpoint.batch, it)),
+        );
         let has_certificate = |report: &SurvivorReport| {
             report.highest_batch.is_some() || report.snapshot_height.is_some()
         };

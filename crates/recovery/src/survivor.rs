@@ -11,9 +11,11 @@ use vumara_protocol::{
     Certificate, Claim, ReplicaId, SignedStatement, SnapshotImage, Statement, TickStatement,
 };
 use vumara_server::{decode_snapshot, find_later_change, get_storage_identity};
+use vumara_service::upgrade::UpgradeRecord;
 use vumara_storage::{Identity, Salvage};
 
 use super::AuditTail;
+use super::upgrades::read_upgrade_records;
 
 /// How many epochs after the old one are tried as that of a directory without metadata.
 const MAX_PROBED_EPOCH_COUNT: usize = 1024;
@@ -29,6 +31,7 @@ pub(super) struct Survivor {
     pub intact_index: Option<u8>,
     pub records: Vec<LogRecord>,
     pub snapshots: Vec<SnapshotImage>,
+    pub upgrades: Vec<UpgradeRecord>,
     pub changes: Vec<PublishedChange>,
     /// Unverified statements of the recovery keys.
     pub statements: Vec<SignedStatement>,
@@ -100,6 +103,7 @@ impl Survivor {
             intact_index,
             records: decode_records(records).collect(),
             snapshots,
+            upgrades: read_upgrade_records(path, cluster),
             changes: changes.unwrap_or_default(),
             statements: statements.unwrap_or_default(),
             errors,

@@ -72,6 +72,7 @@ fn create_record(batches: &[Arc<Batch>], image: &SnapshotImage) -> UpgradeRecord
             signatures: Vec::new(),
         },
         is_history_lost: false,
+        original_snapshot: None,
         snapshot: Some(image.bytes.clone()),
         batches: batches
             .iter()

@@ -11,7 +11,7 @@ use crate::{FileSystem, Identity, StorageError};
 
 pub(crate) const PENDING_NAME: &str = "upgrade-pending";
 const COMPLETE_NAME: &str = "upgrade";
-/// The last imported record. It is never read, and keeps the state in case a conversion is defective.
+/// The last imported record. Only a disaster recovery reads it.
 const SOURCE_NAME: &str = "upgrade-source";
 const ENVELOPE_VERSION: u32 = 1;
 
@@ -27,6 +27,9 @@ pub struct StoredUpgrade {
 pub struct UpgradeFile(Volume);
 
 impl UpgradeFile {
+    /// The names of the files that can hold a record.
+    pub const NAMES: [&str; 3] = [PENDING_NAME, COMPLETE_NAME, SOURCE_NAME];
+
     /// Accesses no file.
     pub fn new(file_system: Arc<dyn FileSystem>, directory: &Path, identity: Identity) -> Self {
         Self(Volume {
@@ -48,6 +51,12 @@ impl UpgradeFile {
             }
         }
         Ok(None)
+    }
+
+    /// Returns every record that can be read.
+    pub fn salvage_records(&self) -> Vec<Vec<u8>> {
+        let read_file = |name| Some(self.0.read_envelope(name, self.derive_seed()).ok()?.0);
+        Self::NAMES.into_iter().filter_map(read_file).collect()
     }
 
     /// Atomically and durably writes a pending record.

@@ -14,7 +14,7 @@ use vumara_server::{
     ProgramDescription, ReplicaConfig, fetch_status, open_installation, read_stored_cluster,
     try_state,
 };
-use vumara_service::upgrade::{FileStamp, ProgramStore};
+use vumara_service::upgrade::{FileStamp, MAX_PROGRAM_COUNT, ProgramStore};
 use vumara_storage::OsFileSystem;
 
 pub use observer::follow_upgrades;
@@ -72,7 +72,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         } => {
             let programs = ProgramStore::new(&config_path.with_file_name("."));
             let config = load_config(&config_path)?;
-            let (digest, stamp) = programs.stage_program(&program)?;
+            let (digest, stamp) = programs.stage_program(&program, MAX_PROGRAM_COUNT)?;
             let trial = (!no_wait).then(|| wait_for_trial(&config, digest, stamp));
             let release = (trial.transpose()).with_context(|| {
                 format!(
@@ -87,13 +87,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
         }
         Arguments::Stage { log, program, .. } => {
             let log_directory = log.expect("clap requires --config or --log");
-            let (digest, _) = ProgramStore::new(&log_directory).stage_program(&program)?;
+            let (digest, _) =
+                ProgramStore::new(&log_directory).stage_program(&program, MAX_PROGRAM_COUNT)?;
             format!("program_digest={digest}")
         }
         Arguments::Pin { config, program } => {
             let installation =
                 open_installation(Arc::new(OsFileSystem), &config, &load_config(&config)?)?;
-            let (digest, _) = installation.programs.stage_program(&program)?;
+            let (digest, _) = installation.programs.stage_program(&program, usize::MAX)?;
             installation.pin_program(digest)?;
             format!("The replica runs program_digest={digest} from its next start.")
         }

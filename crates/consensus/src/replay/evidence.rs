@@ -6,7 +6,8 @@ use std::sync::Arc;
 use super::LoggedTicks;
 use crate::LogRecord;
 use vumara_protocol::{
-    Batch, BatchId, Certificate, Checkpoint, Cluster, MATCH_QUORUM, ReplicaMask, Statement,
+    Batch, BatchId, Certificate, CertificateError, Checkpoint, Cluster, MATCH_QUORUM, ReplicaMask,
+    Statement, UpgradeCertificate,
 };
 
 /// The union of the survivors' logs. It does not matter who supplied a record: a body counts only
@@ -104,6 +105,17 @@ impl<'a> Evidence<'a> {
         let highest = self.find_verified(&certificates, |_, _| true);
         self.certificates.push(certificates);
         highest
+    }
+
+    /// Counts the checkpoint of `certificate` as certified, if that is valid.
+    pub fn add_upgrade(
+        &mut self,
+        certificate: &UpgradeCertificate,
+    ) -> Result<(), CertificateError> {
+        certificate.verify(self.cluster)?;
+        self.certified_checkpoints
+            .insert(certificate.statement.checkpoint);
+        Ok(())
     }
 
     /// Returns whether one record holds the votes of 3 replicas for `checkpoint`. Those of different

@@ -195,6 +195,9 @@ impl Upgrader {
         self.installation.write_record(&UpgradeRecord {
             certificate,
             is_history_lost: export.is_history_lost,
+            original_snapshot: (export.snapshot.as_deref())
+                .filter(|image| Some(*image) != snapshot.as_ref())
+                .map(|image| image.bytes.clone()),
             snapshot: snapshot.map(|image| image.bytes),
             batches: (export.batches.iter().map(borsh::to_vec)).collect::<Result<_, _>>()?,
         })?;

@@ -10,6 +10,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use std::{env, fs, io, thread};
 
@@ -22,7 +23,9 @@ use vumara_storage::{FileSystem, Identity, UpgradeFile};
 
 use crate::Shutdown;
 use crate::device_port::receive_bytes;
-pub use programs::{FileStamp, MAX_PROGRAM_COUNT, ProgramStore, compute_running_digest};
+pub use programs::{
+    FileStamp, MAX_PROGRAM_COUNT, ProgramStore, compute_running_digest, find_running_program,
+};
 
 /// Set in a process that [`execute_program`] has started. The value is a [`Predecessor`].
 const PREDECESSOR_VARIABLE: &str = "VUMARA_UPGRADE";
@@ -44,6 +47,8 @@ pub struct UpgradeRecord {
     pub is_history_lost: bool,
     /// The certified state, in the format that the certificate's release names.
     pub snapshot: Option<Vec<u8>>,
+    /// That state as it is certified, if `snapshot` is converted. Only a disaster recovery needs it.
+    pub original_snapshot: Option<Vec<u8>>,
     /// The encoded batches before it that the archive may lack, oldest first.
     pub batches: Vec<Vec<u8>>,
 }
@@ -122,12 +127,19 @@ impl Installation {
         Ok(Some((record, stored.is_pending)))
     }
 
+    /// Returns every record that can be read, including the last imported one with its state.
+    pub fn salvage_records(&self) -> Vec<UpgradeRecord> {
+        let records = self.file.salvage_records().into_iter();
+        (records.filter_map(|bytes| borsh::from_slice(&bytes).ok())).collect()
+    }
+
     /// Durably records that the other files belong to the release that `certificate` has started.
     pub fn complete_upgrade(&self, certificate: &UpgradeCertificate) -> Result<()> {
         let record = UpgradeRecord {
             certificate: certificate.clone(),
             is_history_lost: false,
             snapshot: None,
+            original_snapshot: None,
             batches: Vec::new(),
         };
         Ok(self.file.write_complete_record(&borsh::to_vec(&record)?)?)
@@ -178,7 +190,10 @@ impl Installation {
         create_successor: &CreateSuccessor,
         shutdown: &Shutdown,
     ) -> Result<()> {
-        if Predecessor::read_environment().is_some() {
+        // The predecessor has selected this program, but only for the epoch that it knew.
+        static IS_FIRST_CALL: AtomicBool = AtomicBool::new(true);
+        if IS_FIRST_CALL.swap(false, Ordering::Relaxed) && Predecessor::read_environment().is_some()
+        {
             return Ok(());
         }
         let mut missing_digest = None;

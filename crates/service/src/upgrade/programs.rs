@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use vumara_config::sync_parent_directory;
 use vumara_protocol::Digest;
 
-/// The most programs that are staged at one time.
+/// The most programs that `vumara upgrade stage` keeps, and that a replica tries.
 pub const MAX_PROGRAM_COUNT: usize = 4;
 
 /// A file's inode and the time of its last change. Staging a program again changes it.
@@ -27,11 +27,18 @@ fn compute_digest(path: &Path) -> io::Result<Digest> {
     Ok(hasher.update_reader(File::open(path)?)?.finalize().into())
 }
 
+/// Returns a path to this process's program. On Linux it is valid even if that file was replaced.
+pub fn find_running_program() -> io::Result<PathBuf> {
+    let link = Path::new("/proc/self/exe");
+    match link.exists() {
+        true => Ok(link.to_owned()),
+        false => std::env::current_exe(),
+    }
+}
+
 /// Returns the digest of this process's program.
 pub fn compute_running_digest() -> Result<Digest> {
-    // The file at the program's path may have been replaced since the start.
-    compute_digest(Path::new("/proc/self/exe"))
-        .or_else(|_| compute_digest(&std::env::current_exe()?))
+    (find_running_program().and_then(|path| compute_digest(&path)))
         .context("cannot read the running program")
 }
 
@@ -92,7 +99,12 @@ impl ProgramStore {
     }
 
     /// Atomically and durably copies the program at `source`, and returns its digest and stamp.
-    pub fn stage_program(&self, source: &Path) -> Result<(Digest, FileStamp)> {
+    /// Fails if that would make more than `max_program_count`.
+    pub fn stage_program(
+        &self,
+        source: &Path,
+        max_program_count: usize,
+    ) -> Result<(Digest, FileStamp)> {
         let mut input = File::open(source).with_context(|| source.display().to_string())?;
         let describe_failure = || format!("cannot write to {}", self.directory.display());
         let mut copy_program = || {
@@ -112,8 +124,8 @@ impl ProgramStore {
         let (digest, copy) = copy_program().with_context(describe_failure)?;
         let staged = self.list_programs();
         ensure!(
-            staged.len() < MAX_PROGRAM_COUNT || staged.iter().any(|it| it.0 == digest),
-            "{} has max_program_count={MAX_PROGRAM_COUNT} programs: delete one that is not in use",
+            staged.len() < max_program_count || staged.iter().any(|it| it.0 == digest),
+            "{} has max_program_count={max_program_count} programs: delete one that is not in use",
             self.directory.display()
         );
         (copy.persist(self.get_path(digest))).with_context(describe_failure)?;
