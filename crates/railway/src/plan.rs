@@ -16,6 +16,8 @@ use crate::route_search::search_routes;
 /// Below this density, the last routes are left empty, so that trains still meet each other. In a
 /// network none are, since that would empty whole areas.
 const MAX_BERTHS_PER_TRAIN: u64 = 14;
+/// Routes that cross a border get up to this multiple of the others' density, if they stay uncongested.
+const MAX_CROSSING_WEIGHT: u32 = 4;
 const UNCONGESTED_BERTHS_PER_TRAIN: u32 = 3;
 /// Every so many trains, one starts directly behind the next, so that handovers begin at once.
 const CLOSE_FOLLOWER_INTERVAL: usize = 3;
@@ -153,7 +155,14 @@ impl Plan {
         }
         let steps = circuits.iter().flat_map(|it| &it.steps);
         let area_count = steps.map(|it| it.area.index() + 1).max().unwrap_or(1);
-        let mut used_capacity = u64::from(sum_capacities(&circuits));
+        let berths_per_train = sum_capacities(&circuits) / train_count.max(1);
+        let crossing_weight =
+            (berths_per_train / UNCONGESTED_BERTHS_PER_TRAIN).clamp(1, MAX_CROSSING_WEIGHT);
+        let weigh_capacity = |circuit: &Circuit| {
+            let weight = circuit.find_local_area().map_or(crossing_weight, |_| 1);
+            u64::from(weight) * u64::from(circuit.train_capacity())
+        };
+        let mut used_capacity: u64 = circuits.iter().map(weigh_capacity).sum();
         if area_count == 1 {
             used_capacity = used_capacity.min(u64::from(train_count) * MAX_BERTHS_PER_TRAIN);
         }
@@ -173,7 +182,7 @@ impl Plan {
             let (first_circuit, first_train) = (plan.circuits.len(), plan.train_count());
             for circuit in group {
                 cumulative_capacity =
-                    used_capacity.min(cumulative_capacity + u64::from(circuit.train_capacity()));
+                    used_capacity.min(cumulative_capacity + weigh_capacity(&circuit));
                 let cumulative_count =
                     cumulative_capacity * u64::from(train_count) / used_capacity.max(1);
                 plan.add_circuit(
