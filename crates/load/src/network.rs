@@ -18,7 +18,8 @@ pub(crate) trait Application {
     fn carries_trains(&self, connection: ConnectionId) -> bool;
     /// Returns the area with which the devices of `connection` are cut off, if any.
     fn find_local_area(&self, connection: ConnectionId) -> Option<AreaId>;
-    /// Called after each delivery, so that a wait ends before the next socket is read.
+    /// Called after each delivery, so that a wait ends before the next socket is read, and after
+    /// each call that can send an input, so that it is recorded before it is written.
     fn process_events(&mut self);
 }
 
@@ -146,6 +147,7 @@ impl<A: Application> Endpoint for EmulatedNetwork<A> {
             self.application
                 .client_mut()
                 .handle_connect(now, connection);
+            self.application.process_events();
         }
     }
 
@@ -187,6 +189,7 @@ impl<A: Application> Endpoint for EmulatedNetwork<A> {
         self.application
             .client_mut()
             .handle_timeout(read_monotonic_us());
+        self.application.process_events();
     }
 
     fn next_deadline(&self) -> Option<Micros> {
@@ -199,3 +202,6 @@ impl<A: Application> Endpoint for EmulatedNetwork<A> {
             .min()
     }
 }
+
+#[cfg(test)]
+mod tests;
