@@ -202,6 +202,29 @@ def test_stop_order_follows_a_train_across_the_border_and_through_a_restart(rail
     railway.wait_until(lambda: train.connected_areas == {2})
 
 
+def test_stop_order_of_a_dead_area_applies_after_a_restart_until_its_end_is_certified(railway):
+    railway.register_train(0, EASTBOUND[5:6])
+    railway.request_path(0, EASTBOUND[5:])
+    railway.wait_for_permission(0, EASTBOUND[5:])
+    railway.execute_command(1, commands.Impose(1, commands.StopTrain(0)))
+    railway.wait_for_permission(0, [])
+    railway.wait_until(lambda: railway.trains[0].replies[1].stop_order)
+    railway.place_train(0, EASTBOUND[6:7])
+    railway.areas[1].kill_replicas()
+    railway.start_process(0)
+    railway.request_path(0, EASTBOUND[6:])
+    end_s = time.monotonic() + 3
+    railway.wait_until(lambda: railway.list_permitted(0) or time.monotonic() >= end_s)
+    assert railway.list_permitted(0) == []
+
+    railway.areas[1].start_replicas()
+    railway.execute_command(1, commands.Lift(1))
+    railway.wait_until(lambda: railway.trains[0].connected_areas == {2})
+    railway.areas[1].kill_replicas()
+    railway.start_process(0)
+    railway.wait_for_permission(0, EASTBOUND[6:])
+
+
 def test_documented_example(railway):
     railway.place_train(0, [(1, 6)])
     document = (REPOSITORY / "docs/clients.md").read_text()

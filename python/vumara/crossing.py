@@ -50,6 +50,8 @@ class _Area:
     """It gets no part until it has answered without `provisional_links`, and released the rest."""
     is_request_due: bool = False
     """It gets its next request even if that changes nothing."""
+    has_restored_stop: bool = False
+    """A stop applied to an earlier process, and it has not answered since."""
     is_request_lost: bool = False
     """A recovery may have lost its last request, and it has not answered since."""
     is_claim_current: bool = False
@@ -70,6 +72,8 @@ class _Area:
     def is_stopping(self) -> bool:
         """Whether a stop of this area applies."""
         permission = self.train.permission
+        if self.has_restored_stop:
+            return True
         return permission.is_removed or (permission.is_stopped and bool(self.kept_links))
 
     @property
@@ -77,7 +81,7 @@ class _Area:
         """Whether it shows a stop, a recall or a stopped block."""
         reply = self.train.reply
         if reply is None:
-            return False
+            return self.has_restored_stop
         has_stopped_block = any(block.is_stopped for block in reply.authority)
         return self.is_stopping or has_stopped_block or reply.recalled_block is not None
 
@@ -108,6 +112,16 @@ class Planner:
         self._stretch: tuple[NetworkSegment, ...] = ()
         # By area, the links of the parts that the running attempt asks for.
         self._attempt: dict[int, set[int]] = {}
+
+    def restore_stop(self, area: int) -> None:
+        """Make a stop of `area`, which applied to an earlier process, apply until it answers."""
+        self._areas[area].has_restored_stop = True
+
+    def find_stop_to_store(self, index: int) -> bool | None:
+        """Return whether a later process must restore a stop, or `None` if no end is certified."""
+        area = self._areas[index]
+        is_certified = area.train.reply is not None and not area.train.is_unanswered
+        return area.is_stopping if area.is_stopping or is_certified else None
 
     def register_path(self, path: Sequence[NetworkSegment]) -> None:
         """Register in each area that `path` names."""
@@ -184,7 +198,7 @@ class Planner:
     def _handle_reply(self, area: _Area, is_request: bool) -> None:
         train = area.train
         area.is_request_due |= area.is_request_lost
-        area.is_request_lost = False
+        area.is_request_lost = area.has_restored_stop = False
         if is_request and train.reply:
             outcome = train.reply.outcome
             if area.is_claim_current:

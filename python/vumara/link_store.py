@@ -1,7 +1,8 @@
 """Stores verified links and manifests, so that a restart trusts no replaced key or earlier epoch.
 
-Each has its own file, which is written atomically after its predecessor. So processes that
-share a directory need no lock, and none can shorten the chain that another has stored.
+Each has its own file, which is written atomically after its predecessor. So processes that share a
+directory need no lock, and none can shorten the chain that another has stored. An empty file states
+that the area is stopping a network's train.
 """
 
 import logging
@@ -21,12 +22,19 @@ FAILURE_WARNINGS = {
     ".link": "a restart would trust replaced keys until this link is stored",
     ".manifest": "sensors do not report, and a restart would trust the previous epoch, until this"
     " manifest is stored",
+    ".stop": "a restart would not know whether the area is stopping the train",
     ".replacement": "a restart would trust replaced recovery keys until this file is stored",
 }
 
 
 def _get_file_name(cluster: Cluster, number: int) -> str:
     return f"{cluster.cluster_id.hex()}-{cluster.epoch}-{number}.link"
+
+
+def find_stop_file(cluster: Cluster, device: int) -> Path | None:
+    """Return the file that exists while `cluster` is stopping the train `device`."""
+    directory = cluster.link_directory
+    return directory and directory / f"{cluster.cluster_id.hex()}-{device}.stop"
 
 
 def load_stored_links(cluster: Cluster) -> Cluster:
@@ -63,8 +71,8 @@ class LinkWriter:
         epochs = (epoch for _, _, epoch, _ in list_statement_files(cluster))
         self.stored_epoch = max([cluster.epoch, *epochs])
         """The epoch in which the client would restart."""
-        # Each file with its content, and the epoch that is stored once it is written.
-        self._files: deque[tuple[Path, bytes, int]] = deque()
+        # Each file with its content, or `None` to delete it, and the epoch that it stores.
+        self._files: deque[tuple[Path, bytes | None, int]] = deque()
         self._executor = ThreadPoolExecutor(1, "link-store")
         self._last_write: Future[None] | None = None
         self._retry_at_ms = 0
@@ -89,6 +97,11 @@ class LinkWriter:
                 cluster.epoch,
             )
 
+    def save_stop(self, file: Path, is_stopping: bool, now_ms: int) -> None:
+        """Start to create or delete the result of `find_stop_file`."""
+        self._files.append((file, b"" if is_stopping else None, 0))
+        self._start_write(now_ms)
+
     def retry_writes(self, now_ms: int) -> None:
         """Repeat the writes that have failed, if that is due."""
         if (
@@ -112,7 +125,10 @@ class LinkWriter:
         while self._files:
             file, content, epoch = self._files[0]
             try:
-                _replace_file(file, content)
+                if content is None:
+                    file.unlink(missing_ok=True)
+                else:
+                    _replace_file(file, content)
             except OSError as error:
                 warning = FAILURE_WARNINGS[self._files[-1][0].suffix]
                 if warning != self._last_warning:

@@ -13,6 +13,7 @@ from .config import DeviceKeys
 from .crossing import NetworkBlock, Planner
 from .device import Clock
 from .errors import ConfigError, EncodingError
+from .link_store import find_stop_file
 from .movement import MAX_PATH_LENGTH, TrainReply
 from .network import Area, Network, NetworkSegment
 from .train import collect_marks
@@ -23,6 +24,8 @@ EPOCH_CHECK_DURATION_MS = 3_000
 
 
 class _AreaClient(Client):
+    _has_saved_stop = False
+
     def add_area_train(self, train: int, area: Area) -> AreaTrain | None:
         """Start the train with the index `train`, unless the client has no keys for it."""
         device = self.cluster.compute_device(1, train)
@@ -31,6 +34,20 @@ class _AreaClient(Client):
             if device in self._keys
             else None
         )
+
+    def load_stop(self, train: AreaTrain) -> bool:
+        """Return whether the area was stopping `train` when an earlier process ended."""
+        file = find_stop_file(self.cluster, train.keys.device)
+        self._has_saved_stop = file is not None and file.exists()
+        return self._has_saved_stop
+
+    def save_stop(self, train: AreaTrain, is_stopping: bool | None) -> None:
+        """Store whether the area is stopping `train`, unless that is unknown."""
+        if is_stopping in (None, self._has_saved_stop):
+            self._link_writer.retry_writes(self._clock())
+        elif file := find_stop_file(self.cluster, train.keys.device):
+            self._has_saved_stop = not self._has_saved_stop
+            self._link_writer.save_stop(file, self._has_saved_stop, self._clock())
 
 
 class NetworkTrain:
@@ -66,6 +83,9 @@ class NetworkTrain:
                 raise ConfigError(f"keys has no entry for train {train} in any area")
             self._resources = stack.pop_all()
         self._planner = Planner(self._trains)
+        for area, each in self._trains.items():
+            if self._clients[area].load_stop(each):
+                self._planner.restore_stop(area)
         self._connected_areas = set(self._trains)
         self._has_requested = False
         # By area, when it was last needed.
@@ -146,6 +166,8 @@ class NetworkTrain:
         self._connected_areas = needed_areas
         clients = [self._clients[area] for area in needed_areas]
         poll_clients(clients, self._selector, self._clock, timeout_s)
+        for area, train in self._trains.items():
+            self._clients[area].save_stop(train, self._planner.find_stop_to_store(area))
 
     def wait_until(
         self, condition: Callable[[], bool], timeout_s: float = DEFAULT_TIMEOUT_S

@@ -1,5 +1,5 @@
 //! Stores the links and manifests that a client has verified, so that it trusts no replaced key and no
-//! earlier epoch after a restart.
+//! earlier epoch after a restart. It also stores which of a network's trains the area is stopping.
 //!
 //! Each has its own file, which is written atomically after its predecessor. So processes that
 //! share a directory need no lock, and none can shorten the chain that another has stored.
@@ -11,21 +11,29 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
-use std::{collections::VecDeque, fs};
+use std::{collections::BTreeMap, collections::VecDeque, fs};
 
 use rustix::fs::{Access, access};
 use vumara_authority::Encoding;
 use vumara_change::SignedLink;
 use vumara_config::{ConfigError, StatementFile, Visibility, replace_file, sync_parent_directory};
-use vumara_protocol::{SignedStatement, StatementError};
+use vumara_protocol::{DeviceId, SignedStatement, StatementError};
 
 use crate::Client;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 enum PendingWrite {
-    Link { path: PathBuf, encoding: Vec<u8> },
+    Link {
+        path: PathBuf,
+        encoding: Vec<u8>,
+    },
     Statement(SignedStatement),
+    /// An empty file exists while the stop applies.
+    Stop {
+        path: PathBuf,
+        is_stopping: bool,
+    },
 }
 
 /// The directory of one [`Client`]'s links and manifests. Dropping it waits for the last write.
@@ -36,6 +44,8 @@ pub struct LinkStore {
     /// The last link of the client's epoch that the directory or the cluster's files have, or that the
     /// writer was given.
     saved_number: u32,
+    /// What the writer was last given for each train.
+    saved_stops: BTreeMap<DeviceId, bool>,
     /// Starts with the first write.
     writer: Option<(Sender<PendingWrite>, JoinHandle<()>)>,
 }
@@ -72,6 +82,7 @@ impl LinkStore {
             directory: directory.to_owned(),
             saved_statement_count: client.get_statements().len(),
             saved_number: client.get_cluster().configuration_number,
+            saved_stops: BTreeMap::new(),
             writer: None,
         };
         let result = result.and(store.load_links(client));
@@ -113,6 +124,30 @@ impl LinkStore {
             self.saved_number += 1;
         }
         Ok(())
+    }
+
+    fn get_stop_path(&self, client: &Client, train: DeviceId) -> PathBuf {
+        (self.directory).join(format!("{}-{train}.stop", client.get_cluster().id))
+    }
+
+    /// Returns whether the area of `client` was stopping `train` when an earlier process ended.
+    pub fn has_stop(&mut self, client: &Client, train: DeviceId) -> bool {
+        let path = self.get_stop_path(client, train);
+        *(self.saved_stops.entry(train)).or_insert_with(|| path.exists())
+    }
+
+    /// Stores whether the area of `client` is stopping `train`, like a link.
+    pub fn save_stop(
+        &mut self,
+        client: &Client,
+        train: DeviceId,
+        is_stopping: bool,
+    ) -> io::Result<()> {
+        if self.saved_stops.insert(train, is_stopping) == Some(is_stopping) {
+            return Ok(());
+        }
+        let path = self.get_stop_path(client, train);
+        self.queue_write(client, PendingWrite::Stop { path, is_stopping })
     }
 
     fn queue_write(&mut self, client: &Client, write: PendingWrite) -> io::Result<()> {
@@ -186,14 +221,10 @@ impl Writer {
         let (mut writes, mut is_open, mut last_warning) = (VecDeque::new(), true, None);
         while is_open {
             match receiver.recv_timeout(RETRY_INTERVAL) {
-                // No link of an earlier epoch is read again, so none may delay a manifest.
-                Ok(PendingWrite::Statement(signed))
-                    if signed.statement.get_manifest().is_some() =>
-                {
-                    writes.retain(|write| matches!(write, PendingWrite::Statement(_)));
-                    writes.push_back(PendingWrite::Statement(signed));
+                Ok(write) => {
+                    writes.retain(|earlier| !write.supersedes(earlier));
+                    writes.push_back(write);
                 }
-                Ok(write) => writes.push_back(write),
                 Err(error) => is_open = error == RecvTimeoutError::Timeout,
             }
             while let Some(write) = writes.front() {
@@ -212,12 +243,19 @@ impl Writer {
 
     fn write_file(&self, write: &PendingWrite) -> Result<(), ConfigError> {
         let directory = &self.directory;
+        let write_bytes = |path: &Path, bytes: &[u8]| {
+            (fs::create_dir_all(directory).and_then(|()| sync_parent_directory(directory)))
+                .map_err(|error| ConfigError::new(path, error))?;
+            replace_file(path, Visibility::Public, |file| file.write_all(bytes))
+        };
         match write {
-            PendingWrite::Link { path, encoding } => {
-                (fs::create_dir_all(directory).and_then(|()| sync_parent_directory(directory)))
-                    .map_err(|error| ConfigError::new(path, error))?;
-                replace_file(path, Visibility::Public, |file| file.write_all(encoding))
-            }
+            PendingWrite::Link { path, encoding } => write_bytes(path, encoding),
+            PendingWrite::Stop { path, is_stopping } if *is_stopping => write_bytes(path, &[]),
+            PendingWrite::Stop { path, .. } => match fs::remove_file(path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+                result => (result.and_then(|()| sync_parent_directory(path)))
+                    .map_err(|error| ConfigError::new(path, error)),
+            },
             PendingWrite::Statement(signed) => {
                 StatementFile::write_statement(directory, signed)?;
                 (self.stored_epoch).fetch_max(signed.statement.epoch, Ordering::Release);
@@ -228,9 +266,19 @@ impl Writer {
 }
 
 impl PendingWrite {
+    fn supersedes(&self, earlier: &Self) -> bool {
+        match (self, earlier) {
+            // No link of an earlier epoch is read again.
+            (Self::Statement(it), Self::Link { .. }) => it.statement.get_manifest().is_some(),
+            (Self::Stop { path, .. }, Self::Stop { path: other, .. }) => path == other,
+            _ => false,
+        }
+    }
+
     fn describe_failure(&self) -> &'static str {
         match self {
             Self::Link { .. } => "a restart would trust replaced keys until this link is stored",
+            Self::Stop { .. } => "a restart would not know whether the area is stopping the train",
             Self::Statement(signed) if signed.statement.get_manifest().is_some() => {
                 "sensors do not report, and a restart would trust the previous epoch, until this \
                  manifest is stored"

@@ -47,6 +47,8 @@ pub(crate) struct AreaState {
     is_recalled: bool,
     is_removed: bool,
     has_stop_order: bool,
+    /// Whether a stop applied to an earlier process, and the area has not answered since.
+    pub(crate) has_restored_stop: bool,
 }
 
 /// Segments 2k and 2k + 1 are each other's reverse.
@@ -83,7 +85,7 @@ impl AreaState {
     }
 
     pub(crate) fn is_stopping(&self) -> bool {
-        self.is_removed || self.find_stopped_segment().is_some()
+        self.is_removed || self.has_restored_stop || self.find_stopped_segment().is_some()
     }
 
     pub(crate) fn count_granted_provisional_segments(&self) -> usize {
@@ -150,7 +152,7 @@ impl AreaState {
     }
 
     pub(crate) fn record_reply(&mut self, reply: &TrainReply) {
-        self.has_answered = true;
+        (self.has_answered, self.has_restored_stop) = (true, false);
         self.held_blocks.clone_from(&reply.authority);
         (self.is_removed, self.has_stop_order) = (reply.is_removed, reply.stop_order.is_some());
         if reply.outcome == Outcome::Described {

@@ -163,6 +163,19 @@ impl Planner {
         Some(since_us? + SILENCE_TIMEOUT_US)
     }
 
+    /// Makes a stop of `area`, which applied to an earlier process, apply until `area` answers.
+    pub fn restore_stop(&mut self, area: AreaId) {
+        let state = &mut self.areas[area.index()];
+        state.has_restored_stop = !state.has_answered;
+    }
+
+    /// Returns whether a later process must restore a stop of `area`, or `None` to keep the last result,
+    /// since an end of the stop would not be certified.
+    pub fn find_stop_to_store(&self, area: AreaId) -> Option<bool> {
+        let is_stopping = self.get_area(area).is_stopping();
+        (is_stopping || !self.is_unanswered(area)).then_some(is_stopping)
+    }
+
     /// Returns an area whose stop order or removal applies to the train.
     pub fn find_stopping_area(&self) -> Option<AreaId> {
         let index = self.areas.iter().position(AreaState::is_stopping)?;

@@ -56,8 +56,13 @@ impl Train {
         }
     }
 
-    pub fn restart(&mut self, network: &RunningNetwork) {
-        self.client = connect_client(network, self.index);
+    /// Ends the process, which completes its writes, and starts another.
+    pub fn restart(self, network: &RunningNetwork) -> Self {
+        drop(self.client);
+        Self {
+            client: connect_client(network, self.index),
+            ..self
+        }
     }
 
     pub fn set_position(&mut self, network: &RunningNetwork, position: Range<usize>) {

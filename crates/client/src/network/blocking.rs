@@ -7,7 +7,7 @@ use vumara_authority::{Encoding, TrainReply};
 use vumara_change::Link;
 use vumara_crossing::{PermittedBlock, Planner};
 use vumara_layout::{AreaId, NetworkBlock, NetworkSegment};
-use vumara_protocol::{DeviceKeys, Outcome, REPLICA_COUNT};
+use vumara_protocol::{DeviceId, DeviceKeys, Outcome, REPLICA_COUNT};
 
 use super::{
     NetworkClient, NetworkClientError, NetworkKeys, NetworkRequest, NetworkServiceConfig,
@@ -33,6 +33,8 @@ pub struct NetworkReply {
 pub struct NetworkTrainClient {
     client: NetworkClient,
     train: NetworkTrainHandle,
+    /// The train in each area for which it has keys.
+    devices: BTreeMap<AreaId, DeviceId>,
     transport: Transport,
     /// By area.
     link_stores: Vec<LinkStore>,
@@ -63,10 +65,18 @@ impl NetworkTrainClient {
             link_stores.push(link_store);
         }
         let areas = Vec::from_iter(keys.keys().copied());
+        let devices = BTreeMap::from_iter(keys.iter().map(|(&area, keys)| (area, keys.device)));
         let mut client = NetworkClient::new(config.network.clone(), clients);
         let group = client.add_group();
+        let train = client.add_train(read_monotonic_us(), group, keys)?;
+        for (&area, &device) in &devices {
+            if link_stores[area.index()].has_stop(client.get_area_client(area), device) {
+                client.restore_stop(train, area);
+            }
+        }
         let mut connected = Self {
-            train: client.add_train(read_monotonic_us(), group, keys)?,
+            train,
+            devices,
             client,
             transport: Transport::new(config.services[0].addresses)?,
             has_warned_of_key: vec![[false; REPLICA_COUNT]; link_stores.len()],
@@ -110,7 +120,14 @@ impl NetworkTrainClient {
         for area in self.client.get_network().area_ids() {
             let client = self.client.get_area_client(area);
             warn_of_missing_keys(client, &mut self.has_warned_of_key[area.index()]);
-            self.link_stores[area.index()].save_links(client)?;
+            let store = &mut self.link_stores[area.index()];
+            store.save_links(client)?;
+            if let Some(&device) = self.devices.get(&area)
+                && let Some(is_stopping) =
+                    (self.client.get_planner(self.train)).find_stop_to_store(area)
+            {
+                store.save_stop(client, device, is_stopping)?;
+            }
         }
         while let Some(event) = self.client.poll_event() {
             if let Event::Answered {
@@ -249,7 +266,10 @@ impl NetworkTrainClient {
         area: AreaId,
         keys: DeviceKeys,
     ) -> Result<(), NetworkClientError> {
-        (self.client).replace_keys(read_monotonic_us(), self.train, area, keys)
+        let device = keys.device;
+        (self.client).replace_keys(read_monotonic_us(), self.train, area, keys)?;
+        self.devices.insert(area, device);
+        Ok(())
     }
 
     /// Returns the epoch of `area`, which rises when the client adopts a recovery.

@@ -168,6 +168,12 @@ impl NetworkClient {
         Ok(handle)
     }
 
+    /// Calls [`Planner::restore_stop`]. Call it after [`Self::add_train`] for each area in which
+    /// [`crate::LinkStore::has_stop`], and pass [`Planner::find_stop_to_store`] to that store.
+    pub fn restore_stop(&mut self, train: NetworkTrainHandle, area: AreaId) {
+        self.trains[train.0 as usize].planner.restore_stop(area);
+    }
+
     /// Calls [`Client::replace_keys`] in `area`, or gives the train its first keys there.
     pub fn replace_keys(
         &mut self,

@@ -17,6 +17,7 @@ pub type Block = (u32, Vec<(u32, u32)>);
 pub struct Area {
     authority: Box<dyn Authority>,
     monitor: SafetyMonitor,
+    configuration: Configuration,
     /// The network's index of each block.
     blocks: Vec<usize>,
     /// It neither executes nor answers before this time.
@@ -30,6 +31,8 @@ pub struct Area {
 pub struct Session {
     /// `None` is an open.
     unsent: Option<Option<Request>>,
+    /// The request that follows the open.
+    deferred: Option<Request>,
     unread: Option<TrainReply>,
     last_request: Option<Request>,
     is_notified: bool,
@@ -60,7 +63,10 @@ impl Train {
         for (area, request) in requests {
             let session = &mut self.sessions[area.index()];
             session.last_request = Some(request.clone());
-            (session.unsent, session.unread) = (Some(Some(request)), None);
+            match session.unsent {
+                Some(None) if session.reply.is_some() => session.deferred = Some(request),
+                _ => (session.unsent, session.unread) = (Some(Some(request)), None),
+            }
             self.request_count += 1;
         }
     }
@@ -117,13 +123,14 @@ impl World {
                 ..Parameters::default()
             },
             train_count,
-            dispatcher_count: 1,
+            dispatcher_count: 2,
             guest_dispatchers: Vec::new(),
         };
         let genesis = Snapshot::genesis(&configuration);
         self.areas.push(Area {
             authority: vumara_conformance::model::restore(&configuration, &genesis),
             monitor: SafetyMonitor::restore(&configuration, &genesis),
+            configuration,
             blocks: own_blocks,
             dead_until_ms: 0,
             reported_states: Vec::new(),
@@ -194,12 +201,41 @@ impl World {
         .unwrap();
     }
 
+    pub fn export_snapshot(&self, area: usize) -> Snapshot {
+        self.areas[area].authority.export_snapshot()
+    }
+
+    /// Continues `area` from the earlier `snapshot` in epoch 1, which every train adopts.
+    pub fn recover_area(&mut self, area_index: usize, snapshot: &Snapshot) {
+        let area = &mut self.areas[area_index];
+        let recovery = Recovery {
+            epoch: 1,
+            may_have_lost_answers: true,
+            fence_duration_ms: 1_000,
+        };
+        area.authority = vumara_conformance::model::restore(&area.configuration, snapshot);
+        area.authority.apply_recovery(recovery);
+        area.monitor =
+            SafetyMonitor::restore(&area.configuration, &area.authority.export_snapshot());
+        area.reported_states.clear();
+        for train in &mut self.trains {
+            let session = &mut train.sessions[area_index];
+            session.deferred = session.unsent.replace(None).flatten();
+            (session.lapses_at_ms, session.is_notified) = (0, false);
+            train.planner.handle_recovery(AreaId(area_index as u32));
+        }
+    }
+
     pub fn send_command(&mut self, area: usize, command: &Command) {
-        let header = CommandHeader::new(DispatcherId(0), self.time_ms + 1);
+        self.send_command_as(DispatcherId(0), area, command);
+    }
+
+    pub fn send_command_as(&mut self, dispatcher: DispatcherId, area: usize, command: &Command) {
+        let header = CommandHeader::new(dispatcher, self.time_ms + 1);
         let reply = self.areas[area].authority.apply_command(&header, command);
         assert!(!matches!(reply, CommandReply::Refused(_)), "{reply:?}");
         let monitor = &mut self.areas[area].monitor;
-        (monitor.check_command(DispatcherId(0), command, &reply)).unwrap();
+        (monitor.check_command(dispatcher, command, &reply)).unwrap();
         self.areas[area].has_released = true;
     }
 
@@ -248,6 +284,7 @@ impl World {
         for train in &mut self.trains {
             let session = &mut train.sessions[area_index];
             if let Some(reply) = session.unread.take() {
+                session.unsent = session.deferred.take().map(Some).or(session.unsent.take());
                 if matches!(reply.outcome, Outcome::Accepted(_)) {
                     session.lapses_at_ms = train.requested_at_ms + LIFETIME_MS;
                 }
