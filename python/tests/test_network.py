@@ -132,6 +132,7 @@ class Railway:
     def execute_command(self, area, command):
         self.dispatchers[area].send_command(command)
         self.wait_until(lambda: self.dispatchers[area].reply)
+        return self.dispatchers[area].reply
 
 
 @pytest.fixture

@@ -9,7 +9,7 @@ from local_cluster import TIMEOUT_S, LocalCluster, build_programs
 from test_changes import apply_change, run_vumara
 from test_cluster import LAYOUT, PARAMETERS
 
-from vumara import Client, commands, load_cluster, load_device_keys
+from vumara import Client, load_cluster, load_device_keys
 from vumara.chain import follow_link
 from vumara.config import load_initial_cluster
 from vumara.errors import EncodingError
@@ -141,23 +141,3 @@ def test_the_stop_order_needs_no_quota(tmp_path):
         keys = load_device_keys(cluster.directory / "devices/trains.keys", config)
         with Client(config, keys) as client:
             client.wait_for_answers(client.add_train(0), timeout_s=TIMEOUT_S)
-
-
-def test_command_from_before_a_recovery_does_not_reach_the_new_epoch(tmp_path):
-    with LocalCluster(tmp_path, LAYOUT, PARAMETERS) as cluster:
-        keys = load_device_keys(cluster.directory / "devices/dispatcher-0.keys", cluster.config)
-        with Client(cluster.config, keys) as client:
-            dispatcher = client.add_dispatcher(0)
-            client.wait_for_answers(dispatcher, timeout_s=TIMEOUT_S)
-            cluster.kill_replicas()
-            dispatcher.send_command(commands.Lift(STOP_ORDER_ID))
-            survivors = " ".join(f"replica-{index}/data" for index in range(7))
-            run_vumara(cluster, f"recover --output epoch-1 {survivors}")
-            install_epoch(cluster)
-            cluster.start_replicas()
-            client.wait_until(
-                lambda: all("epoch" in str(each.last_error) for each in client._connections),
-                TIMEOUT_S,
-            )
-            assert dispatcher.reply is None
-            assert str(STOP_ORDER_ID) in run_vumara(cluster, "dispatch --dispatcher 1 list")

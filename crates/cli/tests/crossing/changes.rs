@@ -111,7 +111,7 @@ fn two_running_clusters_gain_a_border_by_changes() {
         );
         train.wait_for_permission_end(Some(2));
         network.config = NetworkServiceConfig::load(network.directory.path()).unwrap();
-        train = train.restart(&network);
+        train.restart(&network);
     }
     train.route = network.build_path(0..=4);
     run_to_ends(&network, std::slice::from_mut(&mut train));

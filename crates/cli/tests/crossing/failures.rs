@@ -58,7 +58,7 @@ fn train_that_leaves_a_dead_area_keeps_running_and_releases_later() {
     train.assert_permission_limit(Some(3), LIFETIME);
     train.route = network.build_path(0..=4);
     train.wait_for_permission_end(Some(4));
-    train = train.restart(&network);
+    train.restart(&network);
     train.route = network.build_path(0..=5);
     run_to_ends(&network, std::slice::from_mut(&mut train));
     network.start_area(0);
@@ -73,7 +73,7 @@ fn restart_at_each_step_of_a_crossing_strands_no_block() {
     let mut reply_count = 0;
     wait_until("the stretch is held", || {
         reply_count += 1;
-        train = train.restart(&network);
+        train.restart(&network);
         train.send_move(Duration::ZERO);
         let list_replies =
             |it: &Train| [0, 1].map(|area| it.client.get_reply(AreaId(area)).cloned());
@@ -92,11 +92,11 @@ fn restart_at_each_step_of_a_crossing_strands_no_block() {
     let mut position = 0..0;
     wait_until("the train has arrived", || {
         if std::mem::replace(&mut position, train.position.clone()) != train.position {
-            train = train.restart(&network);
+            train.restart(&network);
         }
         train.advance(&network)
     });
-    train = train.restart(&network);
+    train.restart(&network);
     train.wait_for_holdings(&network, &[0, 1]);
 }
 

@@ -8,6 +8,7 @@ mod failures;
 #[path = "../support/follower.rs"]
 mod follower;
 mod network;
+mod recoveries;
 mod recovery;
 mod routes;
 mod stops;

@@ -39,7 +39,7 @@ fn stop_applies_after_braking_across_the_border_and_after_a_restart() {
     train.set_position(&network, 2..3);
     train.wait_for_holdings(&network, &[1, 2]);
     train.assert_permission_limit(None, Duration::from_secs(1));
-    train = train.restart(&network);
+    train.restart(&network);
     wait_for_stop(&mut train, 0);
     train.assert_permission_limit(None, Duration::from_secs(1));
     assert_eq!(network.send_command(0, 0, &LIFT), CommandReply::Applied);
@@ -56,7 +56,7 @@ fn stop_of_a_dead_area_applies_after_a_restart_until_the_area_certifies_its_end(
     wait_for_stop(&mut train, 0);
     train.set_position(&network, 2..3);
     network.kill_area(0);
-    train = train.restart(&network);
+    train = train.restart_after_exit(&network);
     train.assert_permission_limit(None, Duration::from_secs(3));
 
     network.start_area(0);
@@ -64,7 +64,7 @@ fn stop_of_a_dead_area_applies_after_a_restart_until_the_area_certifies_its_end(
     train.wait_for_permission_end(Some(4));
     train.wait_for_holdings(&network, &[0, 2]);
     network.kill_area(0);
-    train = train.restart(&network);
+    train = train.restart_after_exit(&network);
     train.wait_for_permission_end(Some(4));
 }
 

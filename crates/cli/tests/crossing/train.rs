@@ -56,8 +56,12 @@ impl Train {
         }
     }
 
-    /// Ends the process, which completes its writes, and starts another.
-    pub fn restart(self, network: &RunningNetwork) -> Self {
+    pub fn restart(&mut self, network: &RunningNetwork) {
+        self.client = connect_client(network, self.index);
+    }
+
+    /// Ends the process, which completes its writes, and then starts another.
+    pub fn restart_after_exit(self, network: &RunningNetwork) -> Self {
         drop(self.client);
         Self {
             client: connect_client(network, self.index),

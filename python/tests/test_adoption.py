@@ -1,0 +1,218 @@
+"""Clients that keep the files of epoch 0 through recoveries of replica processes."""
+
+import contextlib
+import dataclasses
+import shutil
+import struct
+
+import pytest
+from local_cluster import TIMEOUT_S, LocalCluster, format_addresses, reserve_ports
+from test_changes import apply_change, run_vumara
+from test_cluster import LAYOUT, PARAMETERS, register_train
+from test_network import EASTBOUND, Railway
+from test_recovery import STOP_ORDER_ID
+
+from vumara import Client, ConfigError, RecoveredError, SensorState, commands, load_cluster
+from vumara.errors import EncodingError
+from vumara.statements import SIGNATURE, follow_statement, parse_statement
+
+SILENCE_S = 3
+
+
+def copy_public_files(cluster, name):
+    """Return the directory of a device with the cluster's present files."""
+    directory = cluster.directory / name
+    directory.mkdir()
+    for file in ("cluster.toml", "layout.bin", "changes.bin"):
+        with contextlib.suppress(FileNotFoundError):
+            shutil.copy(cluster.directory / file, directory)
+    return directory
+
+
+def save_replicas(cluster):
+    """Return a function that stops the replicas, and gives them their present files again."""
+    names = [f"replica-{index}" for index in range(7)]
+    cluster.kill_replicas()
+    for name in names:
+        shutil.copytree(cluster.directory / name, cluster.directory / "saved" / name)
+    cluster.start_replicas()
+
+    def restore_replicas():
+        cluster.kill_replicas()
+        for name in names:
+            shutil.rmtree(cluster.directory / name)
+            shutil.copytree(cluster.directory / "saved" / name, cluster.directory / name)
+
+    return restore_replicas
+
+
+def recover_cluster(cluster, options=""):
+    """Replace replicas 0 to 2 by machines with new master secrets."""
+    cluster.kill_replicas()
+    output = f"epoch-{cluster.config.epoch + 1}"
+    for index in range(3, 7):
+        config = f"replica-{index}/replica.toml"
+        run_vumara(cluster, f"recover collect --config {config} --output {output}-from-{index}")
+        options += f" {output}-from-{index}"
+    for index in range(3):
+        shutil.rmtree(cluster.directory / f"replica-{index}")
+    run_vumara(cluster, f"recover --output {output} {options}")
+    run_vumara(cluster, f"recover install {output}")
+    for name in (f"replica-{index}" for index in range(7)):
+        run_vumara(cluster, f"recover install --config {name}/replica.toml {output}/{name}")
+    cluster.config = load_cluster(cluster.directory)
+    cluster.start_replicas()
+
+
+def test_running_client_follows_two_recoveries_and_moved_replicas(tmp_path):
+    ports, port_lock = reserve_ports(12)
+    addresses = enumerate(format_addresses(ports).split(","))
+    moves = " ".join(f"--address {index}={address}" for index, address in addresses)
+    with LocalCluster(tmp_path, LAYOUT, PARAMETERS) as cluster, port_lock:
+        device_directory = copy_public_files(cluster, "device")
+        config = load_cluster(device_directory)
+        with Client(config, cluster.keys) as client:
+            train, sensor = register_train(client), client.add_sensor(5)
+            sender, reader = client.add_dispatcher(0), client.add_dispatcher(1)
+            client.wait_for_answers(sender, reader, timeout_s=TIMEOUT_S)
+            old_certificate, path = train.certificate, train.request.path
+            assert train.get_permitted_path(path)
+            cluster.kill_replicas()
+            # It would count towards lifting the hold, which its sender has never seen.
+            sender.send_command(commands.Lift(STOP_ORDER_ID))
+            reader.send_command(commands.ShowTrain(0))
+            sensor.report_state(SensorState.OCCUPIED)
+            recover_cluster(cluster, moves)
+
+            client.wait_for_answers(train, reader, sensor, timeout_s=TIMEOUT_S)
+            with pytest.raises(RecoveredError, match=r"epoch=1.*may have executed"):
+                client.wait_for_answers(sender, timeout_s=TIMEOUT_S)
+            assert (sender.reply, type(reader.reply)) == (None, commands.TrainDetails)
+            assert sensor.acknowledged_state is SensorState.OCCUPIED
+            assert (client.cluster.epoch, train.permission.is_valid(client._clock())) == (1, False)
+            reply = client.execute_command(reader, commands.Lift(STOP_ORDER_ID), TIMEOUT_S)
+            assert isinstance(reply, commands.AwaitingConfirmation)
+            reply = client.execute_command(sender, commands.Lift(STOP_ORDER_ID), TIMEOUT_S)
+            assert reply == commands.Applied()
+            train.send_move(path)
+            client.wait_for_answers(train, timeout_s=TIMEOUT_S)
+            assert train.get_permitted_path(path)
+            client.wait_until(lambda: "7 replicas" in client.describe_connections(), TIMEOUT_S)
+
+            for certificate in (old_certificate, train.certificate):
+                assert certificate.verify_proofs(config)
+                assert certificate.verify_proofs(client.cluster)
+            assert not dataclasses.replace(train.certificate, statements=()).verify_proofs(config)
+            lost = dataclasses.replace(client.cluster, kept_heights=((0, 0),))
+            assert not old_certificate.verify_proofs(lost)
+            assert_forgeries_are_refused(config, client.cluster.statements[0])
+        assert load_cluster(device_directory).replicas == cluster.config.replicas
+
+        run_vumara(cluster, "keys replace-recovery --output next")
+        shutil.copy(cluster.directory / "next/recovery.bin", cluster.directory)
+        keys = "--recovery-key next/recovery-0.key --recovery-key next/recovery-1.key"
+        recover_cluster(cluster, keys)
+        for link_directory in (config.link_directory, tmp_path / "empty"):
+            stale = dataclasses.replace(config, link_directory=link_directory)
+            with Client(stale, cluster.keys) as client:
+                client.wait_for_answers(client.add_train(0), timeout_s=TIMEOUT_S)
+                assert (client.cluster.epoch, client.cluster.recovery_keys.key_set) == (2, 1)
+
+
+def assert_forgeries_are_refused(config, encoding):
+    statement = parse_statement(encoding)
+    content, (first, second) = statement.signed_bytes, statement.signatures[:2]
+    for signed_bytes, signatures in [
+        (content, [first]),
+        (content, [first, first]),
+        (content, [first, (second[0], first[1])]),
+        (content.replace(b"127.0.0.1", b"127.0.0.2", 1), [first, second]),
+    ]:
+        rows = b"".join(SIGNATURE.pack(*each) for each in signatures)
+        with pytest.raises(EncodingError, match="signer_count"):
+            follow_statement(config, signed_bytes + struct.pack("<I", len(signatures)) + rows)
+    for size in range(0, len(encoding), 7):
+        with pytest.raises(EncodingError):
+            follow_statement(config, encoding[:size])
+
+
+def report_occupancy(cluster, config, timeout_s):
+    with Client(config, cluster.keys) as client:
+        sensor = client.add_sensor(0)
+        sensor.report_state(SensorState.OCCUPIED)
+        client.wait_until(lambda: client.cluster.epoch >= cluster.config.epoch, TIMEOUT_S)
+        client.wait_for_answers(sensor, timeout_s=timeout_s)
+
+
+def test_sensor_reports_only_after_storing_the_manifest_and_never_to_the_old_epoch(tmp_path):
+    with LocalCluster(tmp_path, LAYOUT, PARAMETERS) as cluster:
+        config = load_cluster(copy_public_files(cluster, "device"))
+        unstored = dataclasses.replace(config, link_directory=None)
+        report_occupancy(cluster, config, TIMEOUT_S)
+        restore_replicas = save_replicas(cluster)
+        recover_cluster(cluster)
+        with pytest.raises(TimeoutError, match="until the manifest of epoch=1 is stored"):
+            report_occupancy(cluster, unstored, SILENCE_S)
+        report_occupancy(cluster, config, TIMEOUT_S)
+
+        restore_replicas()
+        cluster.config = config
+        cluster.start_replicas()
+        report_occupancy(cluster, unstored, TIMEOUT_S)
+        with pytest.raises(TimeoutError, match="epoch=0, expected 1"):
+            report_occupancy(cluster, config, SILENCE_S)
+        [manifest] = config.link_directory.iterdir()
+        manifest.write_bytes(manifest.read_bytes()[:-1])
+        with pytest.raises(ConfigError, match="install the cluster's newest cluster file"):
+            Client(config, cluster.keys)
+
+
+def test_fenced_process_stays_fenced_and_a_lost_link_is_forgotten(tmp_path):
+    with LocalCluster(tmp_path, LAYOUT, PARAMETERS) as cluster, contextlib.ExitStack() as stack:
+        config = load_cluster(copy_public_files(cluster, "device"))
+        old, new = (stack.enter_context(Client(config, cluster.keys)) for _ in range(2))
+        trains = []
+        for client in (old, new):
+            trains.append(client.add_train(0))
+            client.wait_for_answers(trains[-1], timeout_s=TIMEOUT_S)
+        restore_replicas = save_replicas(cluster)
+        apply_change(cluster, "lost", "--add-trains 1")
+        new.wait_until(lambda: new.cluster.configuration_number == 1, TIMEOUT_S)
+        restore_replicas()
+        (cluster.directory / "changes.bin").unlink()
+        recover_cluster(cluster, "--accept-data-loss")
+
+        new.wait_until(lambda: new.cluster.epoch == 1 and trains[1].is_open, TIMEOUT_S)
+        assert new.cluster.configuration_number == 0
+        old.wait_until(lambda: old.cluster.epoch == 1, TIMEOUT_S)
+        with pytest.raises(TimeoutError):
+            old.wait_for_answers(trains[0], timeout_s=SILENCE_S)
+        trains[1].send_move([])
+        new.wait_for_answers(trains[1], timeout_s=TIMEOUT_S)
+
+
+def test_train_that_has_left_an_area_repeats_the_release_that_its_recovery_has_lost(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr("vumara.network_train.EPOCH_CHECK_INTERVAL_MS", 1_000)
+    with contextlib.ExitStack() as stack:
+        railway = Railway(tmp_path, stack)
+        train = railway.register_train(0, EASTBOUND[5:6])
+        railway.request_path(0, EASTBOUND[5:])
+        railway.wait_for_permission(0, EASTBOUND[5:])
+        restore_replicas = save_replicas(railway.areas[1])
+        railway.place_train(0, EASTBOUND[6:7])
+        railway.request_path(0, EASTBOUND[6:])
+        railway.wait_until(lambda: train.connected_areas == {2})
+        restore_replicas()
+        recover_cluster(railway.areas[1], "--accept-data-loss")
+
+        def count_held_blocks():
+            return len(railway.execute_command(1, commands.ShowTrain(0)).record.path)
+
+        gateway, dispatcher = railway.gateways[1], railway.dispatchers[1]
+        reply = gateway.execute_command(dispatcher, commands.ShowTrain(0), TIMEOUT_S)
+        assert len(reply.record.path) == 1
+        railway.wait_until(lambda: count_held_blocks() == 0)
+        assert train.epochs == (0, 1, 0)
+        railway.wait_for_permission(0, EASTBOUND[6:])
