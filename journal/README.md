@@ -54,6 +54,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [repaired-replicas](repaired-replicas.md) †: the waits that followed a repair or a site's return.
 - [disaster-recovery](disaster-recovery.md) †: recovery after 3 or more logs are lost.
 - [recovery-manifest](recovery-manifest.md): why a recovered epoch has new keys and recorded ancestors.
+- [adoption](adoption.md): how running devices change their epoch, and the counterexamples that shaped it.
 - [reconfiguration](reconfiguration.md): changes of layout, roster, parameters and keys in a running cluster.
 - [master-secret-replacement](master-secret-replacement.md): how devices get a replica's new key without a visit.
 - [upgrade](upgrade.md): why one release ends at a checkpoint before the next begins, and the counterexamples to the first design.

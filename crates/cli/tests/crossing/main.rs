@@ -7,8 +7,8 @@ mod dispatcher;
 mod failures;
 #[path = "../support/follower.rs"]
 mod follower;
+mod lost_release;
 mod network;
-mod recoveries;
 mod recovery;
 mod routes;
 mod stops;
