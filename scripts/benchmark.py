@@ -23,6 +23,8 @@ FAULT
   attacked              pause+late_proposal+adaptive+flood
   notifications         the three faults of notifications
   catch_up              wipes replica 2 while replicas 0 and 1 lie in state transfer
+  upgrade               to the release of build_second_release.py and back, beside one liar
+  recover               replicas 0, 1 and 6 lose their disks and keys; the hold stays
 
 Figures
   wait, handover, stop  median/longest in ms, and in brackets the number of events
@@ -33,6 +35,7 @@ Figures
   load_us               the load generator's CPU time per input
   GB                    the disk's writes per replica and day, on an otherwise idle disk
   radio_up, radio_down  one train's TCP payload per second, and in brackets its writes or reads
+  recovered_ms          from the loss until the installation, and until every train is accepted
   capacity              the last step of a ramp before the first with a wait over 1 s
   answered              the inputs with an answer of their own during an overload
   after_ms              the longest wait from 3 s after an overload
@@ -103,6 +106,13 @@ def format_interval_waits(case: Case, report: dict[str, Any]) -> list[str]:
         for _, start_s, length_s in case.list_intervals()
     ]
     return ["by_fault=" + ",".join(longest_ms)]
+
+
+def format_recoveries(report: dict[str, Any]) -> list[str]:
+    return [
+        f"recovered_ms={each['installed_ms']}/{each['accepted_ms']}({each['accepted_train_count']})"
+        for each in report.get("disasters", [])
+    ]
 
 
 def format_reactions(report: dict[str, Any]) -> list[str]:
@@ -234,6 +244,7 @@ def summarize_report(
         fields = [
             f"wait={report['requests']['p50_ms']:.1f}/{get_wait_ms(report):.0f}",
             *format_interval_waits(case, report),
+            *format_recoveries(report),
             *format_reactions(report),
             *format_distance(report, fault_free),
             *format_costs(report),

@@ -194,6 +194,15 @@ def format_faults(case: Case) -> str:
             + f'[[faults]]\nkind = "wipe_disk"\nreplicas = [2]\nat_s = {third_s}\n'
             + "duration_s = 0.5\n"
         )
+    if case.fault == "upgrade":
+        return (
+            '[[faults]]\nkind = "upgrade"\nat_s = 1\nrepeat_count = 2\n'
+            f"period_s = {case.duration_s / 2}\n"
+            '[[faults]]\nkind = "adaptive"\nreplicas = [0]\n'
+            '[[faults]]\nkind = "false_statements"\nreplicas = [0]\n'
+        )
+    if case.fault == "recover":
+        return f'[[faults]]\nkind = "recover"\nreplicas = [0, 1, 6]\nat_s = {third_s}\n'
     duration_s = third_s if case.fault in ("crash", "pause") else None
     return format_fault(case.fault, third_s, duration_s) if case.fault else ""
 

@@ -16,6 +16,7 @@ VARIANTS: dict[str, list[str | None]] = {
     "wrong_replies": ["contents", "invalid_signatures", "unshared_roots"],
     "lying_state_transfer": [None, "throttled", "altered", "stale", "oversized"],
     "flood": ["far_future", "requests", "oversized", "invalid_signatures", "malformed"],
+    "false_statements": ["forged_upgrade", "partial_upgrade", "withheld_upgrade"],
     "implementation_bug": ["double_grant", "wrong_refusal", "panic", "lost_reports"],
 }
 MACHINE_KINDS = sorted(
@@ -29,6 +30,7 @@ KINDS_BY_RUNNER = {
     "supervisor": SUPERVISOR_KINDS,
     "run": [
         *SUPERVISOR_KINDS, "partition", "faulty_devices", "change_layout", "replace_replica_key",
+        "upgrade",
     ],
 }  # fmt: skip
 SITES = [[0, 1], [2, 3], [4, 5]]
@@ -37,6 +39,10 @@ CLOCK_OFFSETS_S = [-86_400, -3_600, -30, 30, 3_600, 86_400]
 REPAIR_S = 0.2
 # A key replacement takes 2,048 ticks, and its replica is one of the 2 faults meanwhile.
 KEY_REPLACEMENT_S = 25.0
+# An upgrade takes as many ticks, after its trial.
+UPGRADE_S = 30.0
+# The fences of a recovery keep all trains standing for 130 s, so it ends the schedule.
+RECOVERY_S = 30.0
 MAX_EPISODE_S = 14.0
 LYING_KINDS = BYZANTINE_KINDS | {"change_layout"}
 # The fault limit counts a repaired liar for 96 ticks, which take up to this long.
@@ -94,6 +100,12 @@ class ScheduleDrawer:
             case "replace_replica_key":
                 self.add_fault("crash", pair[1:], at_s + 1, duration_s)
                 return self.add_fault(kind, pair[:1], at_s, KEY_REPLACEMENT_S)
+            case "upgrade":
+                # The liar may deny its trial, so it is excused.
+                self.add_fault("crash", pair[1:], at_s + self.random.randint(3, 15), duration_s)
+                self.add_fault("false_statements", pair[:1], at_s, UPGRADE_S)
+                end_s = self.add_fault(kind, pair[:1], at_s, UPGRADE_S)
+                return self.add_fault("crash", pair[:1], end_s, REPAIR_S)
             case "partition":
                 is_one_way = self.random.random() < 0.5
                 return self.add_fault(kind, pair, at_s, duration_s, one_way=is_one_way)
@@ -108,11 +120,19 @@ class ScheduleDrawer:
             return self.add_fault("crash", pair, end_s, REPAIR_S)
         return end_s + (self.rejoin_s if kind in DISK_DAMAGE_KINDS else 0)
 
+    def add_recovery(self, at_s: float) -> None:
+        replicas = self.random.sample(REPLICAS, self.random.choice([4, 5]))
+        variant = self.random.choice(["forged_manifest", "withheld_manifest"])
+        self.add_fault("false_statements", replicas[:1], at_s, RECOVERY_S)
+        self.faults[-1]["variant"] = variant
+        self.add_fault("recover", sorted(replicas[1:]), at_s, RECOVERY_S / 2)
+
     def fill_interval(self, kinds: Iterator[str | None], start_s: float, end_s: float) -> None:
         """Two of three episodes begin within 1 s of the previous one's end."""
         while start_s + MAX_EPISODE_S < end_s:
-            gap_s = self.random.choice([(2, 9), (2, 9), (10, 30)])
-            start_s = self.add_episode(str(next(kinds)), start_s) + self.random.randint(*gap_s) / 10
+            gap_s, kind = self.random.choice([(2, 9), (2, 9), (10, 30)]), str(next(kinds))
+            if kind != "upgrade" or start_s + UPGRADE_S + 1 < end_s:
+                start_s = self.add_episode(kind, start_s) + self.random.randint(*gap_s) / 10
 
     def fill_interval_with_margins(
         self, kinds: Iterator[str | None], start_s: float, end_s: float
@@ -163,7 +183,10 @@ def main() -> None:
         fill_interval(kinds, start_s, reserved_start_s)
         drawer.add_clock_offsets(reserved_start_s, reserved_end_s - reserved_start_s)
         start_s = reserved_end_s
-    fill_interval(kinds, start_s, arguments.duration_s)
+    has_recovery = is_one_machine and start_s + 2 * RECOVERY_S < arguments.duration_s
+    fill_interval(kinds, start_s, arguments.duration_s - has_recovery * RECOVERY_S)
+    if has_recovery:
+        drawer.add_recovery(arguments.duration_s - RECOVERY_S)
     print(f"seed = {arguments.seed}\nduration_s = {arguments.duration_s}")
     print(arguments.tables.read_text() if arguments.tables else "", end="")
     for fault in drawer.faults:

@@ -4,6 +4,7 @@
 mod defect;
 mod false_notifications;
 mod false_seals;
+mod false_statements;
 mod faulty_device;
 pub mod peer;
 mod switch;
@@ -11,6 +12,7 @@ mod variant;
 mod wrong_replies;
 
 pub use defect::{Defect, DefectiveAuthority};
+pub use false_statements::{FalseStatements, StatementFault};
 pub use faulty_device::{DeviceFault, FaultyDevice};
 pub use switch::FaultSwitch;
 pub use variant::{UnknownVariant, parse_variant};

@@ -22,6 +22,7 @@ use crate::FaultSwitch;
 use crate::defect::grant_whole_path;
 use crate::false_notifications::{write_flood, write_forgery};
 use crate::false_seals::write_false_seals;
+use crate::false_statements::split_frame;
 
 /// A client that counted a signer twice would certify this many copies.
 const COPY_COUNT: usize = vumara_protocol::MATCH_QUORUM;
@@ -175,8 +176,12 @@ impl WrongReplies {
         if !self.switch.is_active() {
             return output.extend_from_slice(frames);
         }
-        while let (unread, Ok(Some(frame))) = (frames, ReplicaFrame::parse(&mut frames)) {
-            let bytes = &unread[..unread.len() - frames.len()];
+        while let Some(bytes) = split_frame(&mut frames) {
+            // No device parses the report of an upgrade.
+            let Ok(Some(frame)) = ReplicaFrame::parse(&mut { bytes }) else {
+                output.extend_from_slice(bytes);
+                continue;
+            };
             match frame {
                 // The driver seals the result.
                 ReplicaFrame::Seal(_) => {}

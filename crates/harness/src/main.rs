@@ -45,7 +45,11 @@ enum Command {
     FaultyReplica(replica::StandaloneArguments),
     /// Run a faulty replica that `run` controls through standard input
     #[command(hide = true)]
-    ServeReplica,
+    ServeReplica {
+        /// It replaces the harness of another release
+        #[arg(long)]
+        successor: bool,
+    },
     /// Run a part of the load generator that its parent controls through standard input
     #[command(hide = true)]
     ServeLoad,
@@ -60,7 +64,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Simulate(arguments) => return simulate::run_simulation(arguments),
         Command::Search(arguments) => return search::run_search(arguments),
         Command::FaultyReplica(arguments) => replica::run_standalone(arguments)?,
-        Command::ServeReplica => replica::serve_control()?,
+        Command::ServeReplica { successor } => replica::serve_control(successor)?,
         Command::ServeLoad => vumara_load::serve_stdio()?,
     }
     Ok(ExitCode::SUCCESS)

@@ -181,6 +181,11 @@ impl History {
         self.streams.iter().map(|it| it.contents.get_length()).sum()
     }
 
+    /// Returns the epoch of the stream at `index`.
+    pub fn get_stream_epoch(&self, index: usize) -> u32 {
+        self.streams[index].epoch
+    }
+
     /// Passes every event to `visit` with the index of its stream, stream by stream.
     pub fn visit_events(
         &self,

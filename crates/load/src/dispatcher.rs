@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use vumara_authority::{
-    BlockId, Command, CommandRefusal, CommandReply, DispatcherId, Restriction, RestrictionId,
-    RestrictionKind, Serial, TrainId,
+    BlockId, Command, CommandRefusal, CommandReply, DispatcherId, Recovery, Restriction,
+    RestrictionId, RestrictionKind, Serial, TrainId,
 };
 
 /// The identifiers from here on are the generator's.
@@ -102,6 +102,12 @@ impl DispatcherScript {
         Some(self.outstanding.insert(command))
     }
 
+    /// The client repeats only a query, and the new epoch may lack any command, so a list comes next.
+    pub(crate) fn handle_recovery(&mut self) {
+        (self.outstanding).take_if(|it| !matches!(it, Command::ListRestrictionDetails { .. }));
+        (self.expected, self.command_count) = (None, 0);
+    }
+
     fn draw_restriction(&mut self) -> Restriction {
         let first_block = self.random.random_range(0..self.block_count);
         let end_block = self
@@ -136,7 +142,7 @@ impl DispatcherScript {
                     .filter(|entry| entry.owner == self.dispatcher);
                 let listed = own_entries.map(|entry| (entry.id, entry.kind)).collect();
                 let previous = std::mem::replace(expected, listed);
-                if let Some(last) = entries.last() {
+                if let Some(last) = entries.iter().rfind(|it| it.owner != Recovery::OWNER) {
                     self.next_id = self.next_id.max(RestrictionId(last.id.0.saturating_add(1)));
                 }
                 (!is_first_list && previous != *expected)

@@ -1,6 +1,7 @@
 //! Behaviours that sit between a correct [`Node`] and its peer links.
 
 mod context;
+mod false_upgrades;
 mod flood;
 mod knowledge;
 mod lying_state_transfer;
@@ -19,7 +20,7 @@ use vumara_consensus::message::Message;
 use vumara_consensus::{Micros, Node};
 use vumara_protocol::{Identity, ReplicaId, ReplicaMask};
 
-use crate::FaultSwitch;
+use crate::{FaultSwitch, StatementFault};
 use context::{Behaviour, Context, Effect};
 use knowledge::Knowledge;
 use tick_attack::TickAttack;
@@ -50,6 +51,8 @@ pub enum PeerFault {
     WithheldVotes,
     /// False data and heights for replicas that are catching up.
     LyingStateTransfer(Option<Lie>),
+    /// The peer side of `false_statements`.
+    FalseStatements(StatementFault),
     /// Useless messages at a high rate.
     Flood {
         /// Which messages.
@@ -103,6 +106,7 @@ impl Adversary {
                 Box::new(TickAttack::new(presets::list_false_strategies(variant)))
             }
             PeerFault::Adaptive(strategy) => Box::new(TickAttack::new(vec![strategy])),
+            PeerFault::FalseStatements(variant) => Box::new(false_upgrades::FalseUpgrades(variant)),
             PeerFault::WithheldVotes => Box::new(withheld_votes::WithheldVotes),
             PeerFault::LyingStateTransfer(variant) => {
                 Box::new(lying_state_transfer::LyingStateTransfer::new(variant))

@@ -18,7 +18,7 @@ use vumara_load::{Isolation, LoadConfig, LoadGenerator, PartialReach};
 
 use crate::deployment::Deployment;
 use crate::report::outage::ScheduleClock;
-use crate::scenario::{Occurrence, Scenario};
+use crate::scenario::{FaultKind, Occurrence, Scenario};
 
 pub use share::{ShareResult, merge_shares, read_share};
 pub use standalone::{LoadArguments, run_load};
@@ -46,7 +46,10 @@ pub fn build_load_config(
     let failing_areas = deployment.areas.iter().filter(|area| {
         let mut occurrences = area.expand_faults(scenario);
         occurrences.retain(|occurrence| !get_fault(occurrence).keep_local_devices);
-        !(area.find_outages(scenario, &occurrences, &ScheduleClock::new(0))).is_empty()
+        occurrences
+            .iter()
+            .any(|it| get_fault(it).kind == FaultKind::Recover)
+            || !(area.find_outages(scenario, &occurrences, &ScheduleClock::new(0))).is_empty()
     });
     LoadConfig {
         network_file: (deployment.is_network()).then(|| deployment.directory.clone()),

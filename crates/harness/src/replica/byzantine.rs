@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU8, Ordering};
 
 use anyhow::Result;
 use vumara_adversary::peer::{Adversary, PeerFault, Transmission};
-use vumara_adversary::{Defect, DefectiveAuthority, WrongReplies};
+use vumara_adversary::{Defect, DefectiveAuthority, FalseStatements, WrongReplies};
 use vumara_config::{ClusterConfig, ReplicaKeys};
 use vumara_consensus::Micros;
 use vumara_consensus::message::Message;
@@ -29,11 +29,10 @@ pub(super) fn install_faults(
     let (identity, master_secret) = load_keys(&plan.config_file)?;
     let colluders = plan.colluder_config_files.iter();
     let colluders = colluders.map(|path| Ok(load_keys(path)?.0));
-    let mut adversary = Adversary::new(
-        identity.clone(),
-        colluders.collect::<Result<_>>()?,
-        plan.seed,
-    );
+    let colluders: Vec<_> = colluders.collect::<Result<_>>()?;
+    let signers = Vec::from_iter([&identity].into_iter().chain(&colluders).cloned());
+    let mut adversary = Adversary::new(identity.clone(), colluders, plan.seed);
+    let mut statement_faults = Vec::new();
     let (mut defects, mut reply_faults, mut has_peer_fault) = (Vec::new(), Vec::new(), false);
     for (fault, switch) in faults {
         let peer_fault = match fault.parse_behaviour()? {
@@ -49,6 +48,14 @@ pub(super) fn install_faults(
             }
             Some(Behaviour::Devices(_)) | None => continue,
         };
+        if let PeerFault::FalseStatements(variant) = peer_fault {
+            let (signers, switch) = (signers.clone(), Arc::clone(&switch));
+            statement_faults.push(FalseStatements {
+                signers,
+                variant,
+                switch,
+            });
+        }
         adversary.add_fault(peer_fault, switch);
         has_peer_fault = true;
     }
@@ -58,14 +65,17 @@ pub(super) fn install_faults(
             active_colluders,
         }));
     }
-    if !reply_faults.is_empty() {
+    if !reply_faults.is_empty() || !statement_faults.is_empty() {
         hooks.create_device_interceptor = Some(Box::new(move || {
             let behaviours = reply_faults.iter().cloned().map(|(variant, switch)| {
                 let behaviour =
                     WrongReplies::new(identity.clone(), master_secret, variant, switch.clone());
                 (behaviour, switch)
             });
-            Box::new(DeviceAdapter(behaviours.collect()))
+            Box::new(DeviceAdapter {
+                replies: behaviours.collect(),
+                statements: statement_faults.clone(),
+            })
         }));
     }
     hooks.wrap_implementation = Some(Box::new(move |implementation| {
@@ -138,29 +148,47 @@ impl PeerInterceptor for PeerAdapter {
     }
 }
 
-/// The first active behaviour applies.
-struct DeviceAdapter(Vec<(WrongReplies, Arc<FaultSwitch>)>);
+/// The first active behaviour of each kind applies.
+struct DeviceAdapter {
+    replies: Vec<(WrongReplies, Arc<FaultSwitch>)>,
+    statements: Vec<FalseStatements>,
+}
 
 impl DeviceAdapter {
-    fn select_behaviour(&mut self) -> &mut WrongReplies {
-        let index = self.0.iter().position(|(_, switch)| switch.is_active());
-        &mut self.0[index.unwrap_or(0)].0
+    fn select_behaviour(&mut self) -> Option<&mut WrongReplies> {
+        let active = self
+            .replies
+            .iter_mut()
+            .find(|(_, switch)| switch.is_active());
+        active.map(|(behaviour, _)| behaviour)
     }
 }
 
 impl DeviceInterceptor for DeviceAdapter {
     fn inspect_inputs(&mut self, context: &mut DeviceContext<'_>, inputs: &[Input]) {
-        self.select_behaviour()
-            .answer_inputs(inputs, context.output);
+        if let Some(behaviour) = self.select_behaviour() {
+            behaviour.answer_inputs(inputs, context.output);
+        }
     }
 
     fn intercept_frames(&mut self, context: &mut DeviceContext<'_>, frames: &[u8]) {
-        self.select_behaviour()
-            .rewrite_frames(frames, context.output);
+        let mut rewritten = Vec::new();
+        let frames = match self.statements.iter().find(|it| it.switch.is_active()) {
+            Some(behaviour) => {
+                behaviour.rewrite_frames(frames, &mut rewritten);
+                &rewritten
+            }
+            None => frames,
+        };
+        match self.select_behaviour() {
+            Some(behaviour) => behaviour.rewrite_frames(frames, context.output),
+            None => context.output.extend_from_slice(frames),
+        }
     }
 
     fn intercept_seals(&mut self, sealing: (Sealer, u32), output: &mut Vec<u8>, start: usize) {
-        self.select_behaviour()
-            .rewrite_seals(sealing, output, start);
+        if let Some(behaviour) = self.select_behaviour() {
+            behaviour.rewrite_seals(sealing, output, start);
+        }
     }
 }

@@ -27,6 +27,9 @@ pub struct ReplicaPlan {
     pub active_faults: Vec<usize>,
     /// The [`ReplicaMask`] of the colluders whose faults are active from the start.
     pub active_colluders: u8,
+    /// The name of each release's staged program, and the harness that runs in its place.
+    #[serde(default)]
+    pub successors: Vec<(String, PathBuf)>,
 }
 
 impl ReplicaPlan {
@@ -52,6 +55,7 @@ impl ReplicaPlan {
             faults,
             active_faults: Vec::new(),
             active_colluders: ReplicaMask::ALL.0,
+            successors: Vec::new(),
         }
     }
 }
@@ -73,11 +77,15 @@ pub struct Effects {
     pub counts: Vec<(usize, u64)>,
     /// Set once the power has been cut.
     pub power_loss: Option<PowerLossCounts>,
+    /// The first report of another release's harness, which has replaced the process's program.
+    #[serde(default)]
+    pub needs_plan: bool,
 }
 
 /// The harness's end.
 pub struct ControlChannel {
-    input: ChildStdin,
+    /// With all that has been written to it.
+    input: Arc<Mutex<(ChildStdin, Vec<u8>)>>,
     effects: Arc<Mutex<Effects>>,
     reader: JoinHandle<()>,
 }
@@ -86,10 +94,23 @@ impl ControlChannel {
     pub fn open((input, output): (ChildStdin, ChildStdout), plan: &ReplicaPlan) -> Self {
         let effects = Arc::<Mutex<Effects>>::default();
         let newest_effects = Arc::clone(&effects);
+        let input = Arc::new(Mutex::new((input, Vec::new())));
+        let shared_input = Arc::clone(&input);
         let reader = thread::spawn(move || {
+            let mut earlier_counts = Vec::new();
             for line in BufReader::new(output).lines().map_while(Result::ok) {
-                if let Ok(effects) = serde_json::from_str(&line) {
-                    *newest_effects.lock() = effects;
+                match serde_json::from_str::<Effects>(&line) {
+                    Ok(effects) if effects.needs_plan => {
+                        earlier_counts.clone_from(&newest_effects.lock().counts);
+                        let (input, lines) = &mut *shared_input.lock();
+                        _ = input.write_all(lines);
+                    }
+                    Ok(mut effects) => {
+                        (effects.counts.iter_mut().zip(&earlier_counts))
+                            .for_each(|(count, earlier)| count.1 += earlier.1);
+                        *newest_effects.lock() = effects;
+                    }
+                    Err(_) => {}
                 }
             }
         });
@@ -98,13 +119,18 @@ impl ControlChannel {
             effects,
             reader,
         };
-        // A failure means that the process has exited, which its supervisor reports.
-        let _ = write_line(&mut channel.input, plan);
+        channel.send_line(plan);
         channel
     }
 
+    fn send_line(&mut self, value: &impl Serialize) {
+        let (input, lines) = &mut *self.input.lock();
+        // A failure means that the process has exited, which its supervisor reports.
+        let _ = write_line(lines, value).and_then(|()| write_line(input, value));
+    }
+
     pub fn send_control(&mut self, control: &Control) {
-        let _ = write_line(&mut self.input, control);
+        self.send_line(control);
     }
 
     /// Returns the effects of a fault in the newest report.

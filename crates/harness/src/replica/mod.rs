@@ -6,6 +6,7 @@ mod faulty_disk;
 mod power_loss;
 mod standalone;
 
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU8;
 
@@ -134,7 +135,7 @@ impl FaultyReplica {
             counts: indexes
                 .zip(self.switches.iter().map(|switch| switch.get_effect_count()))
                 .collect(),
-            power_loss: None,
+            ..Effects::default()
         }
     }
 
@@ -167,12 +168,26 @@ impl FaultyReplica {
 }
 
 /// The replica's end of the control channel. Exits when the replica stops or the harness closes the channel.
-pub fn serve_control() -> Result<()> {
-    let line = io::stdin()
-        .lines()
-        .next()
-        .context("standard input has no plan")??;
-    let (replica, hooks) = FaultyReplica::prepare(serde_json::from_str(&line)?)?;
+/// As a successor, it gets the plan and all later lines again.
+pub fn serve_control(is_successor: bool) -> Result<()> {
+    if is_successor {
+        let needs_plan = true;
+        report_effects(|| Effects {
+            needs_plan,
+            ..Effects::default()
+        })?;
+    }
+    let mut lines = io::stdin().lines().map_while(Result::ok);
+    let plan = lines.find_map(|line| serde_json::from_str::<ReplicaPlan>(&line).ok());
+    drop(lines);
+    let (replica, mut hooks) = FaultyReplica::prepare(plan.context("standard input has no plan")?)?;
+    let successors = replica.plan.successors.clone();
+    hooks.create_successor = Some(Box::new(move |program| {
+        let entry = successors.iter().find(|(name, _)| program.ends_with(name));
+        let mut command = Command::new(&entry.expect("the harness has staged it").1);
+        command.args(["serve-replica", "--successor"]);
+        command
+    }));
     thread::scope(|scope| {
         scope.spawn(|| {
             for line in io::stdin().lines().map_while(Result::ok) {

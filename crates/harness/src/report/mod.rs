@@ -70,6 +70,7 @@ pub struct Report {
     pub load_cpu_s: f64,
     pub train_traffic: Traffic,
     pub outages: Vec<OutageReport>,
+    pub disasters: Vec<DisasterReport>,
     pub check: Option<CheckSummary>,
     pub timeline: Vec<TimelineEntry>,
     /// Start-up, the outages and their allowances, on the recording clock.
@@ -192,6 +193,19 @@ pub struct OutageReport {
     pub is_complete: bool,
 }
 
+/// One occurrence of `recover`. Times count from the loss.
+#[derive(Serialize)]
+pub struct DisasterReport {
+    pub area: u32,
+    pub epoch: u32,
+    pub may_have_lost_answers: bool,
+    /// Until the last operator's command had returned.
+    pub installed_ms: Option<f64>,
+    pub accepted_train_count: usize,
+    /// Until each of those trains had an accepted request.
+    pub accepted_ms: Option<f64>,
+}
+
 #[derive(Default, Serialize)]
 pub struct CheckSummary {
     pub duration_s: f64,
@@ -247,6 +261,7 @@ impl Report {
         let unhealed_us = Vec::from_iter(outages.iter().map(Outage::get_unhealed_us));
         let mut report = Self {
             valid: true,
+            disasters: Vec::new(),
             violations: load.violations.clone(),
             requests: RequestReport {
                 inputs: summarize_waits(&load.requests, outages),

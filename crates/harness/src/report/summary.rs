@@ -70,6 +70,16 @@ pub(super) fn print_summary(report: &Report) -> io::Result<()> {
             fault.kind, fault.effect_count
         )?;
     }
+    for disaster in &report.disasters {
+        writeln!(
+            output,
+            "recovery: epoch {} was installed after {} ms, and had accepted {} trains after {} ms",
+            disaster.epoch,
+            format_optional(disaster.installed_ms),
+            disaster.accepted_train_count,
+            format_optional(disaster.accepted_ms)
+        )?;
+    }
     if !report.outages.is_empty() {
         let incomplete_count = report
             .outages

@@ -119,7 +119,7 @@ impl<'a> AreaRun<'a> {
             if occurrence.start_s == event_s
                 && self.scenario.faults[occurrence.fault_index]
                     .kind
-                    .is_change()
+                    .needs_operator()
             {
                 self.operator.add_occurrence(index, occurrence);
             }
@@ -127,9 +127,9 @@ impl<'a> AreaRun<'a> {
         self.apply_faults(&started)
     }
 
-    /// Restarts a replica whose new key is in force, unless a fault holds it down.
-    pub fn install_keys(&mut self) -> Result<()> {
-        match self.operator.install_key(self.cluster)? {
+    /// Does what the operator asks of the processes, and then starts those that nothing holds down.
+    pub fn serve_operator(&mut self) -> Result<()> {
+        match self.operator.run_next_task(self.cluster)? {
             true => self.apply_faults(&[]),
             false => Ok(()),
         }
@@ -202,6 +202,12 @@ impl<'a> AreaRun<'a> {
             .filter(|&replica| self.get_ready_status(replica).is_some())
             .count();
         self.observations.is_serving_at_end = ready_count >= MATCH_QUORUM;
+        let outages = &mut self.observations.outages;
+        outages.extend(
+            (self.cluster.disasters.iter())
+                .map(|it| Outage::from_disaster(it.loss_us, it.installed_us)),
+        );
+        outages.sort_by_key(|outage| outage.start_us);
         self.observations.effect_counts = self.injector.finish(self.cluster);
         for (index, effect_count) in change_effects {
             self.observations.effect_counts[index] = effect_count;

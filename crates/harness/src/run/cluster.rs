@@ -36,6 +36,14 @@ pub struct Restart {
     pub start_us: u64,
 }
 
+/// One occurrence of `recover`.
+#[derive(Clone, Copy, Debug)]
+pub struct Disaster {
+    pub loss_us: u64,
+    /// When the last operator's command had returned.
+    pub installed_us: Option<u64>,
+}
+
 /// Dropping it kills the processes.
 pub struct TestCluster {
     /// Its index in the network, or 0.
@@ -49,6 +57,9 @@ pub struct TestCluster {
     pub byzantine: ReplicaMask,
     /// The replicas that exited unscheduled. They are not restarted.
     pub failed: ReplicaMask,
+    /// The replicas that the operator keeps down.
+    pub held: ReplicaMask,
+    pub disasters: Vec<Disaster>,
     pub restarts: Vec<Restart>,
     pub processes: Vec<ReplicaProcess>,
     pub proxy: Proxy,
@@ -73,6 +84,7 @@ impl TestCluster {
             Ok(InitOptions {
                 writes_device_keys: false,
                 dispatcher_count: DISPATCHER_COUNT,
+                parameters: scenario.parameters,
                 ..InitOptions::new(layout, train_count, addresses)
             })
         };
@@ -121,6 +133,8 @@ impl TestCluster {
             })),
             switches: scenario.faults.iter().map(|_| Arc::default()).collect(),
             failed: ReplicaMask::default(),
+            held: ReplicaMask::default(),
+            disasters: Vec::new(),
             restarts: Vec::new(),
             processes: Vec::new(),
             proxy: Proxy::new(scenario.network.clone()),
@@ -285,6 +299,10 @@ impl TestCluster {
                 .map(|other| self.directory.get_replica_file(other))
                 .collect(),
         );
+        let plan = ReplicaPlan {
+            successors: binaries.successors.clone(),
+            ..plan
+        };
         if plan.faults.is_empty() {
             Program::Product {
                 binary: binaries.product.clone(),
@@ -308,6 +326,25 @@ impl TestCluster {
         &mut self.processes[replica.index()]
     }
 
+    /// Kills `replicas`, which then stay down as part of `held`.
+    pub fn hold_replicas(&mut self, replicas: ReplicaMask) {
+        self.held = self.held.union(replicas);
+        for process in replicas.iter().map(ReplicaId::index) {
+            self.processes[process].sample_usage();
+            self.processes[process].kill();
+        }
+        replicas
+            .iter()
+            .for_each(|replica| _ = self.get_process(replica).reap());
+    }
+
+    /// Returns the replicas that run inside the harness binary.
+    pub fn find_injected_replicas(&self) -> ReplicaMask {
+        ReplicaId::all()
+            .filter(|it| self.processes[it.index()].has_injected_faults())
+            .collect()
+    }
+
     pub fn restart_replica(&mut self, replica: ReplicaId) -> Result<()> {
         let start_us = read_monotonic_us();
         self.restarts.push(Restart { replica, start_us });
@@ -329,6 +366,10 @@ pub struct Binaries {
     pub product: PathBuf,
     /// Runs the replicas that have injected faults.
     pub harness: PathBuf,
+    /// The `vumara` that `upgrade` switches to.
+    pub second_product: Option<PathBuf>,
+    /// The name under which each release's `vumara` is staged, and that release's harness.
+    pub successors: Vec<(String, PathBuf)>,
 }
 
 impl Binaries {
@@ -344,6 +385,25 @@ impl Binaries {
         Ok(Self {
             product: product.unwrap_or(default_product),
             harness,
+            second_product: None,
+            successors: Vec::new(),
         })
+    }
+
+    /// Adds the release in `directory`, by default `second-release` beside the harness.
+    pub fn add_second_release(&mut self, directory: Option<PathBuf>) -> Result<()> {
+        let directory = directory.unwrap_or_else(|| self.harness.with_file_name("second-release"));
+        let (product, harness) = (directory.join("vumara"), directory.join("vumara-harness"));
+        ensure!(
+            product.is_file(),
+            "{} does not exist: build it with scripts/build_second_release.py, or pass --second-release",
+            product.display()
+        );
+        for (product, harness) in [(&self.product, &self.harness), (&product, &harness)] {
+            let digest = blake3::hash(&std::fs::read(product)?);
+            (self.successors).push((digest.to_string(), std::path::absolute(harness)?));
+        }
+        self.second_product = Some(product);
+        Ok(())
     }
 }

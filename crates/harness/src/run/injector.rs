@@ -212,7 +212,10 @@ impl<'a> Injector<'a> {
         let full = self.find_replicas(|fault| fault.kind == FaultKind::FullDisk);
         let paused = self.find_replicas(|fault| fault.kind == FaultKind::Pause);
         for replica in cluster.local.iter() {
-            let is_held = stopped.contains(replica) || cluster.failed.contains(replica);
+            let is_held = stopped
+                .union(cluster.failed)
+                .union(cluster.held)
+                .contains(replica);
             if !is_held && !full.contains(replica) && !cluster.get_process(replica).exists() {
                 cluster.restart_replica(replica)?;
             }

@@ -120,7 +120,7 @@ impl Measurement<'_> {
             }
             for area in &mut self.areas {
                 area.observe_replicas();
-                area.install_keys()?;
+                area.serve_operator()?;
             }
             if now_us >= sample_us {
                 self.take_sample(generator, now_us, start_us)?;
@@ -168,7 +168,7 @@ fn finish_changes(area: &mut AreaRun<'_>, interrupt: &Interrupt) -> Result<Vec<(
         }
         interrupt.check()?;
         area.observe_replicas();
-        area.install_keys()?;
+        area.serve_operator()?;
         thread::sleep(Duration::from_millis(1));
     }
 }

@@ -4,6 +4,7 @@ mod area;
 mod cluster;
 mod cores;
 mod device_restart;
+mod disasters;
 mod disk;
 mod faulty_devices;
 mod injector;
@@ -29,7 +30,7 @@ use crate::check::{HistoryExport, check_histories};
 use crate::deployment::Deployment;
 use crate::load::{ShareResult, build_load_config, save_headers, spawn_generator};
 use crate::report::{OutputFile, Report};
-use crate::scenario::Scenario;
+use crate::scenario::{FaultKind, Scenario};
 use area::AreaRun;
 use cluster::{Binaries, DEPLOYMENT_DIRECTORY, TestCluster};
 use cores::CoreAssignment;
@@ -62,12 +63,23 @@ pub struct RunArguments {
     /// The program that correct replicas run [default: `vumara` beside this program]
     #[arg(long, value_name = "FILE")]
     vumara: Option<PathBuf>,
+    /// The directory with the `vumara` and `vumara-harness` that `upgrade` switches to [default:
+    /// `second-release` beside this program]
+    #[arg(long, value_name = "DIRECTORY")]
+    second_release: Option<PathBuf>,
 }
 
 pub fn run_scenario(arguments: RunArguments) -> Result<ExitCode> {
     let mut scenario = Scenario::load(&arguments.scenario)?;
     scenario.seed = arguments.seed.unwrap_or(scenario.seed);
-    let binaries = Binaries::find(arguments.vumara, None)?;
+    let mut binaries = Binaries::find(arguments.vumara, None)?;
+    if scenario
+        .faults
+        .iter()
+        .any(|it| it.kind == FaultKind::Upgrade)
+    {
+        binaries.add_second_release(arguments.second_release)?;
+    }
     let interrupt = Interrupt::install()?;
     let report_file = arguments.report.map(OutputFile::create).transpose()?;
     ensure!(
@@ -116,12 +128,8 @@ fn measure_scenario(
     let generator = spawn_generator(config.clone())?;
     let mut areas = Vec::new();
     for cluster in &mut clusters {
-        let operator = operator::Operator::start(
-            scenario,
-            &cluster.directory,
-            binaries,
-            &get_history(cluster),
-        )?;
+        let operator =
+            operator::Operator::start(scenario, cluster, binaries, &get_history(cluster))?;
         areas.push(AreaRun::new(scenario, cluster, operator));
     }
     let (load, observations) = Measurement {
@@ -148,6 +156,9 @@ fn measure_scenario(
     };
     share_result.save(history_directory)?;
     let mut report = results::build_report(scenario, &clusters, &load, &observations);
+    for cluster in &clusters {
+        disasters::add_disasters(&mut report, scenario, cluster, &get_history(cluster))?;
+    }
     if let Some(count) = scenario
         .replicas
         .cores_per_replica

@@ -92,6 +92,10 @@ impl ReplicaProcess {
         self.running.is_some()
     }
 
+    pub fn has_injected_faults(&self) -> bool {
+        matches!(self.program, Program::Faulty { .. })
+    }
+
     pub fn is_running(&self) -> bool {
         self.running
             .as_ref()

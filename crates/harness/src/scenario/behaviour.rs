@@ -4,7 +4,7 @@ use anyhow::{Result, bail};
 use vumara_adversary::peer::{
     DEFAULT_FLOOD_BYTES_PER_S, FloodFault, Lateness, Lie, PeerFault, SetFault, Strategy,
 };
-use vumara_adversary::{Defect, DeviceFault, ReplyFault, parse_variant};
+use vumara_adversary::{Defect, DeviceFault, ReplyFault, StatementFault, parse_variant};
 
 use super::{Fault, FaultKind};
 
@@ -40,6 +40,9 @@ impl Fault {
             FaultKind::WrongReplies => Behaviour::WrongReplies(
                 parse_variant(ReplyFault::VARIANTS, name)?.unwrap_or_default(),
             ),
+            FaultKind::FalseStatements => Behaviour::Peer(PeerFault::FalseStatements(
+                parse_variant(StatementFault::VARIANTS, name)?.unwrap_or_default(),
+            )),
             FaultKind::ImplementationBug => {
                 Behaviour::Defect(parse_variant(Defect::VARIANTS, name)?)
             }

@@ -36,6 +36,9 @@ pub enum FaultKind {
     FaultyDevices,
     ChangeLayout,
     ReplaceReplicaKey,
+    Upgrade,
+    Recover,
+    FalseStatements,
 }
 
 impl FaultKind {
@@ -46,7 +49,15 @@ impl FaultKind {
 
     /// Whether it is a configuration change, which the operators' commands make.
     pub fn is_change(self) -> bool {
-        matches!(self, Self::ChangeLayout | Self::ReplaceReplicaKey)
+        matches!(
+            self,
+            Self::ChangeLayout | Self::ReplaceReplicaKey | Self::Upgrade
+        )
+    }
+
+    /// Whether the harness runs the operators' commands for it.
+    pub fn needs_operator(self) -> bool {
+        self.is_change() || self == Self::Recover
     }
 
     /// Whether synced data is lost.
@@ -71,6 +82,7 @@ impl FaultKind {
                 | Self::Flood
                 | Self::DuplicateIdentity
                 | Self::ImplementationBug
+                | Self::FalseStatements
         )
     }
 
@@ -256,10 +268,16 @@ impl Fault {
             affected_count > 0
                 || matches!(
                     self.kind,
-                    FaultKind::FaultyDevices | FaultKind::ChangeLayout
+                    FaultKind::FaultyDevices | FaultKind::ChangeLayout | FaultKind::Upgrade
                 ),
             "replicas=[] must list at least one replica"
         );
+        match self.kind {
+            FaultKind::Upgrade => check_range("replica_count", affected_count, 0..=2)?,
+            // With more, a train may have entered a block whose grant is lost, and cannot go on.
+            FaultKind::Recover => check_range("replica_count", affected_count, 3..=4)?,
+            _ => {}
+        }
         ensure!(
             self.kind != FaultKind::Partition
                 || affected_count < REPLICA_COUNT

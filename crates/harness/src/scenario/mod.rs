@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
+use vumara_authority::Parameters;
 use vumara_config::{Visibility, is_area_listing, read_partition, read_toml};
 use vumara_consensus::Settings;
 use vumara_layout::{
@@ -50,6 +51,7 @@ pub struct Scenario {
     pub network: Network,
     pub replicas: Replicas,
     pub load: Load,
+    pub parameters: Parameters,
     pub faults: Vec<Fault>,
 }
 
@@ -65,6 +67,7 @@ impl Default for Scenario {
             network: Network::default(),
             replicas: Replicas::default(),
             load: Load::default(),
+            parameters: Parameters::default(),
             faults: Vec::new(),
         }
     }
@@ -291,6 +294,17 @@ impl Scenario {
         self.validate_connections()?;
         self.validate_network()?;
         self.validate_areas()?;
+
+        self.parameters.validate().context("parameters")?;
+        let has_incidents = (self
+            .load
+            .stuck_sensor_interval_ms
+            .or(self.load.rescue_interval_ms))
+        .is_some();
+        ensure!(
+            !has_incidents || self.faults.iter().all(|it| it.kind != FaultKind::Recover),
+            "kind=recover conflicts with load.stuck_sensor_interval_ms and load.rescue_interval_ms"
+        );
 
         let replicas = &self.replicas;
         for (name, count) in [

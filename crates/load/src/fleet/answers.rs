@@ -141,7 +141,8 @@ impl Fleet {
             }
             Event::BlockOccupied { train, segment } => self.apply_occupation(now, train, segment),
             Event::ObservationRequested { sensor } => _ = self.send_report(now, sensor, now),
-            Event::ReplicaCurrent { .. } | Event::Reconfigured(_) | Event::Recovered { .. } => {}
+            Event::ReplicaCurrent { .. } | Event::Reconfigured(_) => {}
+            Event::Recovered { epoch } => self.handle_recovery(now, area, epoch),
         }
     }
 

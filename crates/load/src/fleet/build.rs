@@ -6,13 +6,13 @@ use std::sync::Arc;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use vumara_client::{GroupId, Micros, SensorHandle, TrainHandle};
-use vumara_history::Recorder;
 use vumara_layout::{BlockId, NetworkBlock};
 use vumara_protocol::ReplicaMask;
 use vumara_railway::Railway;
 
 use super::clients::Clients;
 use super::dispatchers::{create_dispatchers, create_incident_dispatchers, create_stop_sources};
+use super::epochs::create_stream;
 use super::{Fleet, SimulatedSensor, SimulatedTrain, Stage};
 use crate::reactions::{HandoverTracker, StopAllTracker, StopTracker};
 use crate::schedule::Schedule;
@@ -189,13 +189,7 @@ impl Fleet {
             });
         let mut histories = Vec::new();
         for (directory, cluster) in directories.into_iter().zip(&setup.clusters) {
-            // The random part keeps a resumed run from colliding with an earlier one.
-            let name = format!("load-{region_index}-{:08x}", rand::random::<u32>());
-            let mut recorder = Recorder::create(&directory, &name)?;
-            recorder.set_epoch(cluster.epoch);
-            recorder.set_clock_uncertainty(config.clock_uncertainty_us);
-            recorder.set_clock_offset(config.history_clock_offset_us);
-            histories.push((recorder, directory.join(name + ".stream")));
+            histories.push(create_stream(config, &directory, cluster.epoch)?);
         }
 
         let initial_statuses = client.list_replica_statuses();

@@ -29,6 +29,7 @@ pub(super) struct IncidentDispatchers {
 /// The dispatcher who imposes, lists and lifts restrictions in one area.
 pub(super) struct SimulatedDispatcher {
     pub(super) handle: DispatcherHandle,
+    pub(super) area: AreaId,
     pub(super) script: DispatcherScript,
     /// A train that stays in the area, and gets the yield orders.
     yielding_train: Option<TrainHandle>,
@@ -55,6 +56,7 @@ pub(super) fn create_dispatchers(
             .filter(|&(train, _)| setup.plan.find_local_area(train) == Some(area));
         dispatchers.push(SimulatedDispatcher {
             handle: clients.add_dispatchers(setup, area, &[id])?[0],
+            area,
             script: DispatcherScript::new(
                 DispatcherId(id),
                 cluster.roster.sensor_count,

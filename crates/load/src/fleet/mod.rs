@@ -7,6 +7,7 @@ mod build;
 mod clients;
 mod dispatchers;
 mod drain;
+mod epochs;
 mod permission;
 mod sending;
 mod stops;

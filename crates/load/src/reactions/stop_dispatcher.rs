@@ -17,6 +17,8 @@ pub(crate) struct StopDispatcher {
     /// Where the listing of an earlier run's stops continues, until it is complete.
     unlisted_id: Option<RestrictionId>,
     pub(crate) lifts: VecDeque<RestrictionId>,
+    /// The stops before this one precede a recovery, which may have lost them or their lifts.
+    first_certain_id: u32,
     outstanding: Option<Command>,
     pub(crate) violations: Vec<String>,
 }
@@ -31,6 +33,7 @@ impl StopDispatcher {
             next_id: first_id,
             unlisted_id: Some(RestrictionId(first_id)),
             lifts: VecDeque::new(),
+            first_certain_id: first_id,
             outstanding: None,
             violations: Vec::new(),
         }
@@ -67,6 +70,13 @@ impl StopDispatcher {
         Some(self.outstanding.insert(command).clone())
     }
 
+    /// The client repeats only a query. A new listing shows which stops the epoch has kept.
+    pub(crate) fn handle_recovery(&mut self) {
+        (self.outstanding).take_if(|it| !matches!(it, Command::ListRestrictions { .. }));
+        self.unlisted_id = Some(RestrictionId(self.ids.start));
+        self.first_certain_id = self.next_id;
+    }
+
     pub(crate) fn handle_reply(&mut self, reply: Option<CommandReply>) {
         match (self.outstanding.take(), reply) {
             (
@@ -77,7 +87,9 @@ impl StopDispatcher {
                 for entry in entries {
                     if entry.owner == self.dispatcher && self.ids.contains(&entry.id.0) {
                         self.lifts.push_back(entry.id);
-                        self.skip_past(entry.id);
+                        if entry.id.0 >= self.first_certain_id {
+                            self.skip_past(entry.id);
+                        }
                     }
                 }
             }
@@ -86,6 +98,8 @@ impl StopDispatcher {
                 Some(CommandReply::Imposed(_) | CommandReply::PartlyImposed { .. }),
             )
             | (Some(Command::Lift { .. }), Some(CommandReply::Applied)) => {}
+            (Some(Command::Lift { id }), Some(CommandReply::Refused(_)))
+                if id.0 < self.first_certain_id => {}
             (command, reply) => {
                 self.unlisted_id = None;
                 if self.violations.len() < MAX_VIOLATION_COUNT {

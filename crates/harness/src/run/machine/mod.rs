@@ -144,7 +144,7 @@ fn check_scenario(scenario: &Scenario) -> Result<()> {
         ensure!(
             !separates_replicas
                 && !matches!(fault.kind, DuplicateIdentity | FaultyDevices | RollbackDisk)
-                && !fault.kind.is_change(),
+                && !fault.kind.needs_operator(),
             "faults[{index}] (kind={}) is not available on separate machines",
             fault.kind
         );

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use vumara_config::{ClusterConfig, ClusterDirectory, ProvisioningKeys};
 use vumara_launcher::supervise_command;
-use vumara_protocol::{DeviceClass, DeviceKeys, ReplicaId};
+use vumara_protocol::{DeviceClass, DeviceKeys, ReplicaId, ReplicaMask};
 use vumara_server::Shutdown;
 
 /// The dispatchers that the operator uses, from index 0. Their inputs are not recorded.
@@ -55,29 +55,35 @@ impl Commands {
     ) -> Result<()> {
         let deadline = Instant::now() + STEP_TIMEOUT;
         while !is_done()? {
-            ensure!(!self.stop.is_requested(), "the run has ended");
             ensure!(
                 Instant::now() < deadline,
                 "timeout={STEP_TIMEOUT:?} expired before {description}"
             );
-            std::thread::sleep(RETRY_INTERVAL);
+            self.pause_briefly()?;
         }
+        Ok(())
+    }
+
+    /// Fails once the run has ended.
+    pub fn pause_briefly(&self) -> Result<()> {
+        ensure!(!self.stop.is_requested(), "the run has ended");
+        std::thread::sleep(RETRY_INTERVAL);
         Ok(())
     }
 
     /// Runs `vumara` in the cluster's directory.
     fn run_command(&self, arguments: &[&str]) -> Result<Output> {
         let mut command = Command::new(std::path::absolute(&self.binary)?);
-        command
-            .current_dir(&self.directory.0)
-            .args(arguments)
-            .args(["--cluster", "."]);
+        command.current_dir(&self.directory.0).args(arguments);
+        if !arguments.contains(&"--config") {
+            command.args(["--cluster", "."]);
+        }
         supervise_command(command.env_remove("VUMARA_DISPATCHER_KEYS"), &[]);
         Ok(command.output()?)
     }
 
     /// Runs a command that needs no cluster, and returns its output.
-    fn run_offline(&self, arguments: &[&str]) -> Result<String> {
+    pub fn run_offline(&self, arguments: &[&str]) -> Result<String> {
         let output = self.run_command(arguments)?;
         let error = String::from_utf8_lossy(&output.stderr);
         ensure!(
@@ -87,9 +93,35 @@ impl Commands {
         Ok(String::from_utf8(output.stdout)?)
     }
 
-    /// Repeats a command of dispatcher 0 until it gets a reply. If that is a refusal, an earlier
-    /// attempt has taken effect.
-    pub fn dispatch(&self, arguments: &[&str]) -> Result<()> {
+    /// Runs `get_arguments(replica)` with each replica's `--config`, all at once, as on separate
+    /// machines. Returns their outputs.
+    pub fn run_on_machines<const COUNT: usize>(
+        &self,
+        replicas: ReplicaMask,
+        get_arguments: impl Fn(ReplicaId) -> [String; COUNT] + Sync,
+    ) -> Result<Vec<String>> {
+        let run_for = |replica| {
+            let (arguments, config) = (
+                get_arguments(replica),
+                format!("replica-{replica}/replica.toml"),
+            );
+            let arguments = arguments.iter().map(String::as_str);
+            self.run_offline(&Vec::from_iter(arguments.chain(["--config", &config])))
+        };
+        std::thread::scope(|scope| {
+            let threads =
+                Vec::from_iter(replicas.iter().map(|it| scope.spawn(move || run_for(it))));
+            threads
+                .into_iter()
+                .map(|it| it.join().expect("running a command does not panic"))
+                .collect()
+        })
+    }
+
+    /// Repeats a command, by default of dispatcher 0, until it gets a reply. If that is a refusal, an
+    /// earlier attempt has taken effect. Returns whether it awaits a second dispatcher.
+    pub fn dispatch(&self, arguments: &[&str]) -> Result<bool> {
+        let mut is_proposal = false;
         self.wait_until(
             &format!("vumara dispatch {arguments:?} is answered"),
             || {
@@ -100,9 +132,11 @@ impl Commands {
                     status.code() != Some(2),
                     "vumara dispatch {arguments:?} has invalid arguments"
                 );
-                Ok(matches!(status.code(), Some(0 | 3)))
+                is_proposal = status.code() == Some(4);
+                Ok(matches!(status.code(), Some(0 | 3 | 4)))
             },
-        )
+        )?;
+        Ok(is_proposal)
     }
 
     pub fn issue_dispatcher_keys(&self) -> Result<()> {
@@ -135,11 +169,24 @@ impl Commands {
         Ok((self.directory.0.join(name), public_key.trim().into()))
     }
 
+    /// Calls `attempt` until it succeeds. After the timeout, returns its last error.
+    pub fn retry_step<T>(&self, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+        let deadline = Instant::now() + STEP_TIMEOUT;
+        loop {
+            match attempt() {
+                Err(_) if Instant::now() < deadline => self.pause_briefly()?,
+                result => return result,
+            }
+        }
+    }
+
     /// Prepares a change with `options`, and has two dispatchers confirm it.
     pub fn apply_change(&self, options: &[&str]) -> Result<()> {
         let number = self.load_config()?.number() + 1;
         let file = format!("change-{number}");
-        self.run_offline(&[&["change", "prepare", "--output", &file], options].concat())?;
+        let arguments = [&["change", "prepare", "--output", &file], options].concat();
+        // Preparing an upgrade asks every replica.
+        self.retry_step(|| self.run_offline(&arguments))?;
         let mut dispatchers = ["0", "1"].into_iter().cycle();
         self.wait_until(
             &format!("configuration_number={number} is in force"),

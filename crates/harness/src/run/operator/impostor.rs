@@ -104,6 +104,7 @@ impl Impostors {
             seed: 0,
             faults: vec![(0, toml::from_str("kind = 'wrong_replies'")?)],
             active_faults: vec![0],
+            successors: Vec::new(),
             active_colluders: 0,
         };
         let binary = self.binary.clone();

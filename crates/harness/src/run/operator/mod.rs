@@ -1,9 +1,11 @@
-//! `change_layout` and `replace_replica_key`: one thread runs the operators' commands, one change
+//! The faults that need an operator: one thread runs the operators' commands, one occurrence
 //! at a time, and retries them until the cluster has answered.
 
 mod added_line;
 mod commands;
 mod impostor;
+mod recovery;
+mod upgrade;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -22,12 +24,12 @@ use commands::Commands;
 pub use commands::OPERATOR_DISPATCHER_COUNT;
 use impostor::Impostors;
 
-/// Runs the occurrences of both kinds.
+/// Runs the occurrences of one area.
 pub struct Operator {
     occurrences: Option<Sender<(usize, Occurrence)>>,
     thread: Option<JoinHandle<Result<()>>>,
     shared: Arc<Shared>,
-    renewals: Receiver<Renewal>,
+    tasks: Receiver<Task>,
     effects: Receiver<(usize, u64)>,
 }
 
@@ -38,39 +40,44 @@ struct Shared {
     stop: vumara_server::Shutdown,
 }
 
-/// A replica that must be restarted with `key_file`.
-struct Renewal {
-    replica: ReplicaId,
-    key_file: PathBuf,
-    done: Sender<()>,
-}
+/// An action on the processes, which only the main thread may start. Replicas that it stops are
+/// then started again.
+type Task = Box<dyn FnOnce(&mut TestCluster) -> Result<()> + Send>;
 
 struct Worker {
     commands: Commands,
     history_directory: PathBuf,
     impostors: Impostors,
     shared: Arc<Shared>,
-    renewals: Sender<Renewal>,
+    tasks: Sender<Task>,
+    byzantine: ReplicaMask,
+    /// The `vumara` that the replicas run, and then the other release's.
+    programs: Vec<PathBuf>,
 }
 
 impl Operator {
     pub fn start(
         scenario: &Scenario,
-        directory: &ClusterDirectory,
+        cluster: &TestCluster,
         binaries: &Binaries,
         history_directory: &Path,
     ) -> Result<Self> {
         let (occurrence_sender, occurrences) = mpsc::channel::<(usize, Occurrence)>();
-        let ((renewal_sender, renewals), (effect_sender, effects)) =
-            (mpsc::channel(), mpsc::channel());
+        let ((task_sender, tasks), (effect_sender, effects)) = (mpsc::channel(), mpsc::channel());
         let shared = Arc::<Shared>::default();
         let kinds: Vec<_> = scenario.faults.iter().map(|fault| fault.kind).collect();
         let mut worker = Worker {
-            commands: Commands::new(&binaries.product, directory, shared.stop.clone()),
+            commands: Commands::new(&binaries.product, &cluster.directory, shared.stop.clone()),
             history_directory: history_directory.to_owned(),
             impostors: Impostors::new(&binaries.harness),
             shared: shared.clone(),
-            renewals: renewal_sender,
+            tasks: task_sender,
+            byzantine: cluster.byzantine,
+            programs: [&binaries.product]
+                .into_iter()
+                .chain(&binaries.second_product)
+                .map(std::path::absolute)
+                .collect::<Result<_, _>>()?,
         };
         let thread = thread::Builder::new()
             .name("operator".into())
@@ -78,7 +85,7 @@ impl Operator {
                 for (index, occurrence) in occurrences {
                     let (fault_index, kind) =
                         (occurrence.fault_index, kinds[occurrence.fault_index]);
-                    let effect_count = (worker.perform_change(kind, occurrence.replicas))
+                    let effect_count = (worker.perform_change(kind, &occurrence))
                         .with_context(|| format!("faults[{fault_index}] (kind={kind}) failed"))?;
                     effect_sender.send((index, effect_count))?;
                 }
@@ -88,7 +95,7 @@ impl Operator {
             occurrences: Some(occurrence_sender),
             thread: Some(thread),
             shared,
-            renewals,
+            tasks,
             effects,
         })
     }
@@ -106,28 +113,10 @@ impl Operator {
         ReplicaMask(self.shared.replacing.load(Ordering::SeqCst))
     }
 
-    /// Stops a replica whose new key is in force, and installs that key. Returns whether it did.
-    pub fn install_key(&self, cluster: &mut TestCluster) -> Result<bool> {
-        let Ok(Renewal {
-            replica,
-            key_file,
-            done,
-        }) = self.renewals.try_recv()
-        else {
-            return Ok(false);
-        };
-        cluster.get_process(replica).sample_usage();
-        cluster.get_process(replica).reap();
-        let directory = cluster.directory.get_replica_directory(replica);
-        let changes_file = ClusterDirectory::CHANGES_FILE;
-        std::fs::rename(key_file, directory.join("replica.key"))?;
-        std::fs::copy(
-            cluster.directory.0.join(changes_file),
-            directory.join(changes_file),
-        )?;
-        self.shared.replacing.store(0, Ordering::SeqCst);
-        done.send(())?;
-        Ok(true)
+    /// Runs what the thread waits for, if anything. Returns whether it did.
+    pub fn run_next_task(&self, cluster: &mut TestCluster) -> Result<bool> {
+        let task = self.tasks.try_recv().ok();
+        Ok(task.map(|task| task(cluster)).transpose()?.is_some())
     }
 
     /// Accepts no more occurrences. Once all are done, returns their indexes and effect counts.
@@ -148,18 +137,39 @@ impl Drop for Operator {
     fn drop(&mut self) {
         self.shared.stop.request();
         self.occurrences = None;
-        self.renewals = mpsc::channel().1;
+        self.tasks = mpsc::channel().1;
         let _ = self.thread.take().map(JoinHandle::join);
     }
 }
 
 impl Worker {
+    fn run_on_cluster(
+        &self,
+        task: impl FnOnce(&mut TestCluster) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let (done, is_done) = mpsc::channel();
+        let task: Task = Box::new(move |cluster| task(cluster).and_then(|()| Ok(done.send(())?)));
+        (self
+            .tasks
+            .send(task)
+            .ok()
+            .and_then(|()| is_done.recv().ok()))
+        .context("the run has ended")
+    }
+
     /// Returns the effect count.
-    fn perform_change(&mut self, kind: FaultKind, replicas: ReplicaMask) -> Result<u64> {
+    fn perform_change(&mut self, kind: FaultKind, occurrence: &Occurrence) -> Result<u64> {
         self.commands.issue_dispatcher_keys()?;
+        let replicas = occurrence.replicas;
         let effect_count = match kind {
             FaultKind::ChangeLayout => {
                 added_line::change_layout(&self.commands, &self.history_directory)?
+            }
+            FaultKind::Upgrade => self.upgrade(replicas).map(|()| 1)?,
+            FaultKind::Recover => {
+                let hold_s = occurrence.end_s.map(|end_s| end_s - occurrence.start_s);
+                self.recover(replicas, hold_s.map(Duration::from_secs_f64))
+                    .map(|()| 1)?
             }
             _ => replicas
                 .iter()
@@ -185,14 +195,20 @@ impl Worker {
             "--public-key",
             &public_key,
         ])?;
-        let (done, is_done) = mpsc::channel();
-        (self.renewals.send(Renewal {
-            replica,
-            key_file,
-            done,
-        }))
-        .or(Err(anyhow!("the run has ended")))?;
-        is_done.recv()?;
+        let shared = self.shared.clone();
+        self.run_on_cluster(move |cluster| {
+            cluster.get_process(replica).sample_usage();
+            cluster.get_process(replica).reap();
+            let directory = cluster.directory.get_replica_directory(replica);
+            let changes_file = ClusterDirectory::CHANGES_FILE;
+            std::fs::rename(key_file, directory.join("replica.key"))?;
+            std::fs::copy(
+                cluster.directory.0.join(changes_file),
+                directory.join(changes_file),
+            )?;
+            shared.replacing.store(0, Ordering::SeqCst);
+            Ok(())
+        })?;
         self.impostors.start_process(replica)?;
         let address = commands.load_config()?.get_replica(replica).addresses.http;
         commands.wait_until(

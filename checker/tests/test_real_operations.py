@@ -1,0 +1,137 @@
+"""Real upgrades and recoveries under load, each judged by the harness's checker and by this one."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+import pytest
+from local_cluster import REPOSITORY, build_programs
+
+from checker.check import check_history
+
+# The long drain lets a slow machine finish.
+RAILWAY = """
+drain_s = 120
+[replicas.consensus]
+min_tick_interval_us = 4000
+checkpoint_interval_ms = 1000
+[load]
+dispatcher_interval_ms = 100
+[railway]
+train_count = 20
+motion_speedup = 30
+"""
+SHORT_FENCES = """
+[parameters]
+report_max_age_ms = 6000
+permission_lifetime_ms = 5000
+removal_wait_ms = 6000
+"""
+NO_DEADLINE_US = 3_600_000_000
+
+
+@pytest.fixture(scope="module")
+def second_release() -> str:
+    command = [sys.executable, REPOSITORY / "scripts/build_second_release.py"]
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+
+
+def format_fault(kind: str, replicas: list[int], **fields: object) -> str:
+    fields = {"kind": kind, "replicas": replicas, **fields}
+    return "[[faults]]\n" + "".join(f"{name} = {json.dumps(it)}\n" for name, it in fields.items())
+
+
+def run_harness(directory: Path, *arguments: object, **environment: str) -> Any:
+    """Returns the report. The generator's lag measures the test machine, and is left out."""
+    command = [build_programs()["vumara-harness"], *map(str, arguments)]
+    command += ["--report=report.json", "--history=history.jsonl"]
+    result = subprocess.run(command, cwd=directory, env=os.environ | environment, check=False)
+    assert result.returncode in (0, 1, 3)
+    report = json.loads((directory / "report.json").read_text())
+    assert [it for it in report["invalid_reasons"] if "behind its schedule" not in it] == []
+    return report
+
+
+def run_scenario(
+    directory: Path, duration_s: int, tables: list[str], *options: str, **environment: str
+) -> Any:
+    scenario = f"duration_s = {duration_s}{RAILWAY}{''.join(tables)}"
+    (directory / "scenario.toml").write_text(scenario)
+    arguments = ["run", "scenario.toml", "--work-directory=.", *options]
+    return run_harness(directory, *arguments, **environment)
+
+
+def list_broken_promises(path: Path, has_operators: bool = False) -> list[str]:
+    report = check_history(path, NO_DEADLINE_US, has_operators=has_operators)
+    print(*report.violations, sep="\n")
+    return list(report.violation_counts)
+
+
+def list_versions(report: Any) -> list[str]:
+    return [replica["last_status"]["version"] for replica in report["replicas"]]
+
+
+def test_upgrade_there_and_back_keeps_every_promise(tmp_path: Path, second_release: str) -> None:
+    faults = [
+        format_fault("upgrade", [6], at_s=1),
+        format_fault("upgrade", [], at_s=2),
+        format_fault("false_statements", [0]),
+        format_fault("power_loss", [3], at_s=5, duration_s=0.2, repeat_count=4, period_s=4),
+    ]
+    report = run_scenario(tmp_path, 20, faults, f"--second-release={second_release}")
+    assert report["violations"] == []
+    assert [it["last_status"]["upgrade"]["number"] for it in report["replicas"][1:]] == [2] * 6
+    assert list_broken_promises(tmp_path / "history.jsonl", has_operators=True) == []
+
+
+def test_conversion_that_loses_restrictions_breaks_durability(
+    tmp_path: Path, second_release: str
+) -> None:
+    faults, option = [format_fault("upgrade", [], at_s=1)], f"--second-release={second_release}"
+    report = run_scenario(tmp_path, 12, faults, option, VUMARA_LOSE_RESTRICTIONS="1")
+    assert any(violation.startswith("Durability") for violation in report["violations"])
+    assert "durability" in list_broken_promises(tmp_path / "history.jsonl", has_operators=True)
+
+
+def test_recovery_keeps_every_promise_and_misstated_ones_are_found(tmp_path: Path) -> None:
+    faults = [
+        SHORT_FENCES,
+        format_fault("recover", [0, 1, 6], at_s=3, duration_s=8),
+        format_fault("false_statements", [2], variant="forged_manifest"),
+    ]
+    report = run_scenario(tmp_path, 35, faults, "--keep")
+    assert report["violations"] == []
+    assert [(it["epoch"], it["accepted_train_count"]) for it in report["disasters"]] == [(1, 20)]
+    assert list_broken_promises(tmp_path / "history.jsonl") == []
+
+    [path] = tmp_path.glob("*/history/recoveries.json")
+    [recovery] = json.loads(path.read_text())
+    earlier_height = recovery["last_kept_height"] - 50
+    for fields in [
+        {"unrecorded_lift_us": None},
+        {"last_kept_height": earlier_height, "may_have_lost_answers": False},
+    ]:
+        path.write_text(json.dumps([recovery | fields]))
+        violations = run_harness(tmp_path, "check", path.parent)["violations"]
+        assert any(violation.startswith("Durability") for violation in violations), fields
+        assert "durability" in list_broken_promises(tmp_path / "history.jsonl"), fields
+
+
+def test_one_area_upgrades_while_its_neighbour_recovers(
+    tmp_path: Path, second_release: str
+) -> None:
+    tables = [
+        "area_count = 2",
+        SHORT_FENCES,
+        format_fault("upgrade", [], area=0, at_s=1),
+        format_fault("recover", [2, 3, 4, 5], area=1, at_s=3, duration_s=8),
+    ]
+    report = run_scenario(tmp_path, 30, tables, f"--second-release={second_release}")
+    assert report["violations"] == []
+    assert [it.endswith("-second") for it in list_versions(report)] == [True] * 7 + [False] * 7
+    for area in range(2):
+        path = tmp_path / f"history.area-{area}.jsonl"
+        assert list_broken_promises(path, has_operators=True) == []

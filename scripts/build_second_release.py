@@ -1,0 +1,75 @@
+#!/usr/bin/env python3
+"""Builds this source with second-release.patch, for scenarios with the fault kind `upgrade`.
+
+The programs go to target/PROFILE/second-release. Dependencies are shared with the first build.
+"""
+
+import argparse
+import fcntl
+import os
+import re
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+PROGRAMS = ["vumara", "vumara-harness"]
+# An example gives the dependencies the features of the tests' build. Small scenarios need no speed.
+TEST_OPTIONS = [
+    "--workspace", "--bins", "--example=piped_train", "--config=profile.dev.opt-level=0",
+    "--config=profile.dev.debug=false", "--config=profile.dev.incremental=false",
+]  # fmt: skip
+
+
+def write_patched_source(directory: Path) -> None:
+    shutil.copytree(REPOSITORY / "crates", directory / "crates")
+    shutil.copy(REPOSITORY / "Cargo.lock", directory)
+    manifest = (REPOSITORY / "Cargo.toml").read_text()
+    manifest = re.sub(r'^(version = "[^"]+)"', r'\1-second"', manifest, count=1, flags=re.MULTILINE)
+    (directory / "Cargo.toml").write_text(manifest)
+    patch_file = Path(__file__).resolve().with_name("second-release.patch")
+    command = ["patch", "--strip=1", "--quiet", "--force", f"--input={patch_file}"]
+    subprocess.run([*command, "--no-backup-if-mismatch"], cwd=directory, check=True)
+
+
+def synchronize_files(source: Path, destination: Path) -> None:
+    """Leaves equal files untouched, so that Cargo does not compile them again."""
+    names = {path.relative_to(source) for path in source.rglob("*") if path.is_file()}
+    for path in list(destination.rglob("*")):
+        if path.is_file() and path.relative_to(destination) not in names:
+            path.unlink()
+    for name in names:
+        path, content = destination / name, (source / name).read_bytes()
+        if not path.exists() or path.read_bytes() != content:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(content)
+
+
+def build_second_release(is_release: bool) -> Path:
+    """Returns the directory of the programs."""
+    target = Path(os.environ.get("CARGO_TARGET_DIR", REPOSITORY / "target")).resolve()
+    profile, work_directory = "release" if is_release else "debug", target / "second-release"
+    source, output_directory = work_directory / "source", target / profile / "second-release"
+    source.mkdir(parents=True, exist_ok=True)
+    output_directory.mkdir(parents=True, exist_ok=True)
+    with (work_directory / "lock").open("w") as lock, tempfile.TemporaryDirectory() as patched:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        write_patched_source(Path(patched))
+        synchronize_files(Path(patched), source)
+        directories = {
+            "CARGO_TARGET_DIR": str(work_directory),
+            "CARGO_BUILD_BUILD_DIR": str(target),
+        }
+        command = ["cargo", "build", "--offline", *(["--release"] if is_release else TEST_OPTIONS)]
+        subprocess.run(command, cwd=source, env=os.environ | directories, check=True)
+        for name in PROGRAMS:
+            if not (link := output_directory / name).is_symlink():
+                link.symlink_to(Path("../..") / work_directory.name / profile / name)
+    return output_directory
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--release", action="store_true", help="use Cargo's release profile")
+    print(build_second_release(parser.parse_args().release))
