@@ -53,6 +53,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [restart-time](restart-time.md): what delays a restarted replica's participation.
 - [repaired-replicas](repaired-replicas.md) †: the waits that followed a repair or a site's return.
 - [disaster-recovery](disaster-recovery.md) †: recovery after 3 or more logs are lost.
+- [recovery-keys](recovery-keys.md): who signs a recovered epoch, how it reaches devices, and lost key generations.
 - [recovery-manifest](recovery-manifest.md): why a recovered epoch has new keys and recorded ancestors.
 - [adoption](adoption.md): how running devices change their epoch, and the counterexamples that shaped it.
 - [reconfiguration](reconfiguration.md): changes of layout, roster, parameters and keys in a running cluster.

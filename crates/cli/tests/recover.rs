@@ -537,6 +537,7 @@ fn an_audit_log_that_is_newer_than_every_disk_is_recovered_by_the_documented_com
     (1..7).for_each(|index| run_documented_commands(&cluster, "recover collect", index));
     run_documented_commands(&cluster, "recover --cluster", 0);
     (0..7).for_each(|index| run_documented_commands(&cluster, "recover install --config", index));
+    run_documented_commands(&cluster, "recover install --cluster", 0);
     cluster.config = ClusterConfig::load(&cluster.directory.0).unwrap();
     cluster.start_replicas(0..7);
     let train = vumara_authority::TrainId(0);

@@ -105,6 +105,26 @@ impl ClusterConfig {
         self.published_changes().len() as u32
     }
 
+    /// Fails if this configuration lacks some of the changes that its epoch began with.
+    pub fn check_inherited_changes(&self) -> Result<(), ConfigError> {
+        let inherited_count = (self.inheritance.as_ref()).map_or(0, |it| it.link_digests.len());
+        if self.number() as usize >= inherited_count {
+            return Ok(());
+        }
+        let message = format!(
+            "it has change_count={}, but epoch={} began with {inherited_count}: run `vumara change \
+             sync`, or copy this file from the output of `vumara recover`",
+            self.number(),
+            self.epoch
+        );
+        Err(ConfigError::new(
+            &self
+                .path
+                .with_file_name(crate::ClusterDirectory::CHANGES_FILE),
+            message,
+        ))
+    }
+
     /// The changes that this configuration reflects, from number 1.
     pub fn published_changes(&self) -> &[Arc<PublishedChange>] {
         self.history

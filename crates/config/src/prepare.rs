@@ -61,6 +61,7 @@ impl ClusterConfig {
         layout: &Layout,
         difference: LayoutChange,
     ) -> Result<Change, ConfigError> {
+        self.check_inherited_changes()?;
         let next = (layout.apply_changes([&difference]))
             .map_err(|error| ConfigError::new(&self.path, error))?;
         let [_, train_count, dispatcher_count] = self.roster.counts();

@@ -8,7 +8,9 @@ use vumara_protocol::{
     RECOVERY_QUORUM, RecoveryState, RecoveryStatement, ReplicaId, SignedStatement, StatementContent,
 };
 
-use crate::{ClusterConfig, ClusterDirectory, ConfigError, Visibility, replace_file};
+use crate::{
+    ClusterConfig, ClusterDirectory, ConfigError, StatementFile, Visibility, replace_file,
+};
 
 /// The magic and the format version. A Borsh list follows, with one byte string per statement.
 const PREAMBLE: &[u8] = b"VUMARARC\x01\0\0\0";
@@ -59,13 +61,16 @@ impl StatementLog {
         }
     }
 
-    /// Returns the log of `config` with the file beside it, or `None` if it has no recovery keys.
+    /// Returns the log of `config` with the file beside it and the statements that consoles have stored, or
+    /// `None` if it has no recovery keys.
     pub fn load(config: &ClusterConfig) -> Result<Option<Self>, ConfigError> {
         let Some(mut log) = config.to_recovery_state().map(Self::new) else {
             return Ok(None);
         };
         let path = (config.path).with_file_name(ClusterDirectory::STATEMENTS_FILE);
-        log.add_stored(read_statements(&path)?);
+        let adopted = StatementFile::list_files(&config.get_link_directory(), config.cluster_id);
+        let adopted = (adopted.into_iter().flatten()).filter_map(|it| it.read_statement().ok());
+        log.add_stored(read_statements(&path)?.into_iter().chain(adopted).collect());
         Ok(Some(log))
     }
 

@@ -51,14 +51,12 @@ struct Source {
 impl Source {
     fn load(path: &Path) -> Result<Self> {
         let cluster = ClusterConfig::load_installed(path)?;
-        let inherited_count = (cluster.inheritance.as_ref().map(|it| it.link_digests.len()))
-            .with_context(|| format!("{} is no output of `vumara recover`", path.display()))?;
         ensure!(
-            cluster.number() as usize >= inherited_count,
-            "{} has change_count={}, expected {inherited_count}: copy the whole directory",
-            path.display(),
-            cluster.number()
+            cluster.inheritance.is_some(),
+            "{} is no output of `vumara recover`",
+            path.display()
         );
+        cluster.check_inherited_changes()?;
         cluster.load_layout()?;
         cluster.load_genesis()?;
         let statements =

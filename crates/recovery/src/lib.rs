@@ -25,7 +25,9 @@ use anyhow::{Result, anyhow, ensure};
 use vumara_authority::Recovery;
 use vumara_change::{PublishedChange, ReplicaAddresses, ReplicaChange};
 use vumara_config::{ClusterConfig, ProvisioningFile, RecoveryKey, StatementLog};
-use vumara_protocol::{BatchId, MATCH_QUORUM, MAX_FAULTY_COUNT, ReplicaId, SigningKey};
+use vumara_protocol::{
+    BatchId, MATCH_QUORUM, MAX_FAULTY_COUNT, MAX_STATEMENT_BYTES, ReplicaId, SigningKey,
+};
 
 pub use self::audit_log::AuditTail;
 pub use self::collect::{CollectionReport, collect_evidence};
@@ -280,6 +282,16 @@ pub fn recover_cluster(
     (new_cluster.validate()).map_err(|error| anyhow!("in the new epoch, {}", error.message))?;
     (changes.iter_published()).try_for_each(|change| new_cluster.add_change(change))?;
     if let Some(manifest) = new_cluster.create_manifest() {
+        // The rest is for the other fields and the signatures.
+        let (byte_count, limit) = (
+            manifest.get_manifest().map_or(0, str::len),
+            MAX_STATEMENT_BYTES - 512,
+        );
+        ensure!(
+            byte_count <= limit,
+            "the manifest has byte_count={byte_count}, but at most {limit} can be served: delete \
+             [recovery_keys] from the cluster file, and give every device the new one"
+        );
         signers
             .iter()
             .try_for_each(|key| key.check_statement(&manifest))?;

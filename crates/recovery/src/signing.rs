@@ -31,8 +31,8 @@ pub(super) fn load_signers(paths: &[PathBuf], state: &RecoveryState) -> Result<V
         let key = RecoveryKey::load(path, state.cluster_id)?;
         ensure!(
             state.keys.public_keys.contains(&key.public_key()),
-            "{} is not in key_set={}, the newest that the inputs show: use the newest recovery keys \
-             with their {}",
+            "{} is not in key_set={}, the newest that the inputs show: use the newest recovery keys, \
+             and put the {} that installed them beside the cluster file",
             path.display(),
             state.keys.key_set,
             ClusterDirectory::STATEMENTS_FILE

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use vumara_config::{Visibility, write_toml};
 use vumara_protocol::ReplicaId;
 
@@ -28,15 +28,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> Result<()> {
     let (config, mut provisioning) = arguments.provisioning.open_file()?;
     // The keys of an added device depend on the epoch of the change that added it.
-    let inherited_count = (config.inheritance.as_ref()).map_or(0, |it| it.link_digests.len());
-    ensure!(
-        config.number() as usize >= inherited_count,
-        "{} has change_count={}, but epoch={} began with {inherited_count}, so added devices would \
-         get no key: run `vumara change sync`",
-        config.path.with_file_name("changes.bin").display(),
-        config.number(),
-        config.epoch
-    );
+    config.check_inherited_changes()?;
     let keys = (provisioning.keys).renew_replica(&config, arguments.replica, rand::random());
     let public_key = keys.to_signing_key().public_key();
     // No key file may exist whose secret later issues would omit.

@@ -178,8 +178,10 @@ impl LocalCluster {
                 &self.directory.0,
                 ["audit", "verify", "--json", "--cluster=."],
             );
+            // Each epoch has one line.
+            let text = String::from_utf8_lossy(&output.stdout);
             let summary: serde_json::Value =
-                serde_json::from_slice(&output.stdout).unwrap_or_default();
+                serde_json::from_str(text.lines().last().unwrap_or_default()).unwrap_or_default();
             summary["last_batch"]["height"].as_u64() >= Some(height)
         });
     }
@@ -193,6 +195,10 @@ impl LocalCluster {
         indexes
             .into_iter()
             .for_each(|index| self.wait_for_status(index, "it is ready", |status| status.is_ready));
+    }
+
+    pub fn signal_replica(&mut self, index: usize, signal: Signal) {
+        assert!(self.processes[index].as_mut().unwrap().send_signal(signal));
     }
 
     pub fn stop_replica(&mut self, index: usize, signal: Signal) -> ExitStatus {
