@@ -3,11 +3,14 @@
 mod support;
 
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::process::Output;
+use std::process::{Command, Output};
 
-use support::{LocalCluster, assert_refused, copy_directory, run_vumara, wait_until};
+use support::{
+    BINARY, LocalCluster, assert_refused, copy_directory, install_epoch, run_vumara, wait_until,
+};
 use vumara_launcher::Signal;
 
 fn run_line(directory: &Path, line: &str) -> Output {
@@ -79,7 +82,7 @@ fn a_restored_replica_has_no_old_votes_and_learns_later_changes() {
     let address = cluster.config.replicas[6].addresses.http;
     let mut stream = std::net::TcpStream::connect(address).unwrap();
     let request = b"GET /metrics HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
-    std::io::Write::write_all(&mut stream, request).unwrap();
+    stream.write_all(request).unwrap();
     let metrics = std::io::read_to_string(stream).unwrap();
     assert!(
         metrics.contains("\nvumara_history_loss_timestamp_seconds 1"),
@@ -106,6 +109,72 @@ fn a_backup_with_a_replaced_key_needs_the_new_one() {
     assert_refused(&run_line(root, restore), &[public_key, "--key"]);
     expect_success(root, &format!("{restore} --key new.key"));
     cluster.start_replicas([3]);
+}
+
+#[test]
+fn a_backup_from_before_an_upgrade_needs_the_new_program() {
+    let mut cluster = LocalCluster::start();
+    let root = &cluster.directory.0.clone();
+    expect_success(root, "backup replica-6 --output saved");
+    cluster.stop_replica(6, Signal::KILL);
+    fs::remove_dir_all(root.join("replica-6")).unwrap();
+    // Bytes after the end of a program change only its digest.
+    fs::copy(BINARY, root.join("next")).unwrap();
+    let next = fs::File::options().append(true).open(root.join("next"));
+    next.unwrap().write_all(b"next").unwrap();
+    let stage = |index| format!("upgrade stage --config replica-{index}/replica.toml next");
+    let outputs = Vec::from_iter((0..6).map(|index| expect_success(root, &stage(index))));
+    let digest = &outputs[0]["program_digest=".len()..][..64];
+    apply_change(root, &format!("--release {digest} --excuse 6"));
+
+    let restore = "restore saved --output replica-6";
+    assert_refused(&run_line(root, restore), &[digest]);
+    let mut command = Command::new(root.join("next"));
+    let status = command.args(restore.split(' ')).current_dir(root).status();
+    assert!(status.unwrap().success());
+    cluster.start_replicas([6]);
+}
+
+#[test]
+fn a_backup_from_before_a_recovery_needs_the_new_files_unless_it_is_an_observers() {
+    let mut cluster = LocalCluster::start();
+    let root = &cluster.directory.0.clone();
+    fs::create_dir(root.join("observer")).unwrap();
+    for name in [
+        "cluster.toml",
+        "layout.bin",
+        "genesis.snapshot",
+        "observer.key",
+    ] {
+        fs::copy(root.join(name), root.join("observer").join(name)).unwrap();
+    }
+    for (directory, name) in [("replica-6", "replica"), (".", "keys"), ("observer", "log")] {
+        expect_success(root, &format!("backup {directory} --output saved-{name}"));
+    }
+    cluster.grant_path();
+    (0..7).for_each(|index| _ = cluster.stop_replica(index, Signal::KILL));
+    let survivors = Vec::from_iter((0..7).map(|index| format!("replica-{index}/data")));
+    expect_success(
+        root,
+        &format!(
+            "recover --cluster . --output epoch-1 {}",
+            survivors.join(" ")
+        ),
+    );
+    install_epoch(root, "epoch-1");
+    cluster.start_replicas(0..6);
+    fs::rename(root.join("replica-6"), root.join("lost")).unwrap();
+
+    let restore = "restore saved-replica --output replica-6";
+    for line in [restore, "restore saved-keys --output keys"] {
+        assert_refused(&run_line(root, line), &["has begun epoch=1"]);
+    }
+    expect_success(root, "restore saved-log --output log");
+    expect_success(root, "restore saved-keys --output keys --cluster replica-0");
+    let restore = format!("{restore} --cluster replica-0");
+    assert_refused(&run_line(root, &restore), &["--key"]);
+    expect_success(root, &format!("{restore} --key lost/replica.key"));
+    cluster.start_replicas([6]);
 }
 
 #[test]

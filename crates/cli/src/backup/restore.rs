@@ -10,11 +10,12 @@ use anyhow::{Result, bail, ensure};
 use vumara_config::{ClusterConfig, ClusterDirectory, ReplicaKeys};
 use vumara_protocol::{MATCH_QUORUM, ReplicaId};
 use vumara_server::ReplicaConfig;
-use vumara_service::{fetch_links, probe_device_port};
+use vumara_service::upgrade::{compute_running_digest, fetch_upgrade_report};
+use vumara_service::{fetch_links, fetch_statements, probe_device_port};
 use vumara_storage::Salvage;
 
 use super::store::{Store, compute_digest, create_private_directory, install_file};
-use super::{PROVISIONING_FILE, PUBLIC_FILES, REPLICA_FILE, REPLICA_KEY_FILE};
+use super::{PROGRAM_DIRECTORY, PROVISIONING_FILE, PUBLIC_FILES, REPLICA_FILE, REPLICA_KEY_FILE};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -52,7 +53,7 @@ fn list_sources(arguments: &RestoreArguments) -> Result<Sources> {
         );
     }
     if let Some(path) = &arguments.cluster {
-        let current = ClusterConfig::load(path)?;
+        let current = ClusterConfig::load_installed(path)?;
         ensure!(
             current.cluster_id == index.cluster_id && current.epoch >= index.epoch,
             "--cluster has cluster_id={} and epoch={}, but the backup has {} and {}",
@@ -88,6 +89,41 @@ fn get_source<'a>(sources: &'a Sources, name: &str) -> Result<&'a Path> {
     }
 }
 
+/// Returns the newest epoch after that of `cluster` whose signed manifest a replica serves.
+fn find_later_epoch(cluster: &ClusterConfig) -> Option<u32> {
+    let mut state = cluster.to_recovery_state()?;
+    for address in cluster.get_device_addresses() {
+        fetch_statements(address, &mut state);
+    }
+    (state.epoch > cluster.epoch).then_some(state.epoch)
+}
+
+/// Fails unless `sources` has the program of the cluster's last upgrade, or this is that program.
+fn add_current_program(cluster: &ClusterConfig, sources: &mut Sources) -> Result<()> {
+    let (addresses, verifier) = (cluster.get_device_addresses(), cluster.to_cluster());
+    let certificates = (addresses.into_iter())
+        .filter_map(|address| fetch_upgrade_report(address).ok()?.certificate)
+        .filter(|certificate| certificate.verify(&verifier).is_ok());
+    let Some(certificate) = certificates.max_by_key(|it| it.statement.number) else {
+        return Ok(());
+    };
+    let release = certificate.statement.release;
+    let name = format!("{PROGRAM_DIRECTORY}/{}", release.program_digest);
+    if !sources.contains_key(&name) {
+        ensure!(
+            compute_running_digest()? == release.program_digest,
+            "the cluster has upgraded to version={} since the backup: run this command with that release's vumara, \
+             which has program_digest={}",
+            release.version,
+            release.program_digest
+        );
+        // The number of staged programs is limited.
+        sources.retain(|name, _| !name.starts_with(PROGRAM_DIRECTORY));
+        sources.insert(name, (std::env::current_exe()?, 0o755));
+    }
+    Ok(())
+}
+
 /// Adds the links that `cluster` lacks. Fails unless a correct replica confirms its epoch, and
 /// `replica` does not answer.
 fn consult_replicas(cluster: &mut ClusterConfig, replica: Option<ReplicaId>) -> Result<()> {
@@ -108,7 +144,7 @@ fn consult_replicas(cluster: &mut ClusterConfig, replica: Option<ReplicaId>) -> 
     ensure!(
         confirming_count >= MATCH_QUORUM,
         "replica_count={confirming_count} confirm epoch={} of the backup, expected {MATCH_QUORUM}. If a recovery \
-         has followed it, pass the new epoch's files as --cluster. If the cluster is down, pass --offline.{}",
+         has moved them, pass the new epoch's files as --cluster. If the cluster is down, pass --offline.{}",
         cluster.epoch,
         errors.concat()
     );
@@ -176,7 +212,18 @@ pub fn run_restore(arguments: RestoreArguments) -> Result<()> {
     }
     let saved_number = cluster.number();
     if !arguments.offline {
-        consult_replicas(&mut cluster, replica.as_ref().map(|it| it.replica_index))?;
+        match find_later_epoch(&cluster) {
+            None => consult_replicas(&mut cluster, replica.as_ref().map(|it| it.replica_index))?,
+            // An observer adopts it by itself.
+            Some(epoch) => ensure!(
+                replica.is_none() && !sources.contains_key(PROVISIONING_FILE),
+                "a recovery has begun epoch={epoch} after epoch={} of the backup: pass the new epoch's files as --cluster",
+                cluster.epoch
+            ),
+        }
+        if replica.is_some() {
+            add_current_program(&cluster, &mut sources)?;
+        }
     }
     if let Some(config) = &replica {
         check_replica(

@@ -102,7 +102,8 @@ pub fn run_backup(arguments: BackupArguments) -> Result<()> {
     let replica = (replica_file.exists())
         .then(|| ReplicaConfig::load(&replica_file).map(|it| it.resolve_paths(&replica_file)))
         .transpose()?;
-    let cluster = ClusterConfig::load(replica.as_ref().map_or(directory, |it| &it.cluster_file))?;
+    let cluster =
+        ClusterConfig::load_installed(replica.as_ref().map_or(directory, |it| &it.cluster_file))?;
     cluster.load_known_layout()?;
     let mut sources = vec![(ClusterDirectory::CLUSTER_FILE, cluster.path.clone())];
     sources.extend(PUBLIC_FILES.map(|name| (name, cluster.path.with_file_name(name))));
