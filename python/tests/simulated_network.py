@@ -43,6 +43,9 @@ class MockReplica:
     delay_ms: int = 0
     report_share: int = 255
     is_dropping: bool = False
+    hello_epoch: int = CLUSTER.epoch
+    recovery_part: bytes = b""
+    """The body of its response to any RecoveryRequest, if it sends one."""
     received: list[tuple[int, Input]] = dataclasses.field(default_factory=list)
     """Each input with the time of its arrival."""
 
@@ -68,7 +71,7 @@ class SimulatedSocket:
         self.index, network = address[1], self.network
         self.replica = network.replicas[self.index]
         network.counts["attempts"] += 1
-        fields = (2, CLUSTER.cluster_id, CLUSTER.epoch, self.index, self.challenge)
+        fields = (2, CLUSTER.cluster_id, self.replica.hello_epoch, self.index, self.challenge)
         hello = encode_frame(FrameType.HELLO, HELLO.pack(*fields))
 
         def accept_connection():
@@ -121,6 +124,8 @@ class SimulatedSocket:
         if frame_type == FrameType.NONCE:
             device, _, _, self.nonce = NONCE.unpack(body)
             self.key = derive_keys(device).keys[self.index]
+        elif frame_type == FrameType.RECOVERY_REQUEST and replica.recovery_part:
+            self.write_frames(encode_frame(FrameType.RECOVERY_PART, replica.recovery_part))
         elif frame_type == FrameType.PING:
             self.write_sealed_frame(FrameType.PONG)
         elif frame_type == FrameType.RECEIPT_REQUEST:
@@ -141,7 +146,7 @@ class SimulatedSocket:
 class SimulatedNetwork:
     """Devices 0 to 3 are sensors, and 6 is a dispatcher."""
 
-    def __init__(self, monkeypatch, one_way_ms=5, kbit_per_s=100_000):
+    def __init__(self, monkeypatch, one_way_ms=5, kbit_per_s=100_000, cluster=CLUSTER):
         self.clock, self.kbit_per_s = ManualClock(), kbit_per_s
         self.replicas = [MockReplica(one_way_ms) for _ in range(7)]
         self.outage_end_ms, self.counts, self.counter = 0, Counter(), itertools.count()
@@ -154,7 +159,7 @@ class SimulatedNetwork:
             for index, replica in enumerate(CLUSTER.replicas)
         )
         keys = {device: derive_keys(device) for device in range(7)}
-        self.client = Client(dataclasses.replace(CLUSTER, replicas=replicas), keys, self.clock)
+        self.client = Client(dataclasses.replace(cluster, replicas=replicas), keys, self.clock)
 
     def register(self, socket, _, connection):
         self._keys[socket] = SimpleNamespace(fileobj=socket, data=connection)

@@ -7,12 +7,16 @@ import struct
 
 import pytest
 from local_cluster import TIMEOUT_S, LocalCluster, format_addresses, reserve_ports
+from mock_replicas import CLUSTER, SIGNING_KEYS
+from simulated_network import SimulatedNetwork
 from test_changes import apply_change, run_vumara
 from test_cluster import LAYOUT, PARAMETERS, register_train
 from test_network import EASTBOUND, Railway
 from test_recovery import STOP_ORDER_ID
 
 from vumara import Client, ConfigError, RecoveredError, SensorState, commands, load_cluster
+from vumara.config import RecoveryKeys
+from vumara.crypto import compute_hash
 from vumara.errors import EncodingError
 from vumara.statements import SIGNATURE, follow_statement, parse_statement
 
@@ -134,6 +138,30 @@ def assert_forgeries_are_refused(config, encoding):
     for size in range(0, len(encoding), 7):
         with pytest.raises(EncodingError):
             follow_statement(config, encoding[:size])
+
+
+@pytest.mark.parametrize("signer_count", [None, 1, 2])
+def test_two_replicas_replace_the_recovery_keys_only_with_2_signatures(monkeypatch, signer_count):
+    public_keys = tuple(bytes(key.verify_key) for key in SIGNING_KEYS)
+    cluster = dataclasses.replace(CLUSTER, recovery_keys=RecoveryKeys(0, public_keys[:3]))
+    network = SimulatedNetwork(monkeypatch, cluster=cluster)
+    network.replicas[0].hello_epoch = 2**32 - 1
+    if signer_count:
+        statement = struct.pack("<16sIIB", CLUSTER.cluster_id, 0, 1, 1) + b"".join(public_keys[4:])
+        message = b"\x09vumara-v1\x20" + compute_hash(b"vumara recovery statement", statement)
+        signed = statement + struct.pack("<I", signer_count)
+        for key in SIGNING_KEYS[:signer_count]:
+            signed += SIGNATURE.pack(bytes(key.verify_key), key.sign(message).signature)
+        network.configure_replicas(
+            [0, 1], recovery_part=struct.pack("<II", len(signed), 0) + signed
+        )
+    dispatcher = network.client.add_dispatcher(0)
+    network.run_for(10_000)
+    dispatcher.send_command(commands.WithdrawOnSight(0))
+    network.run_until(lambda: dispatcher.reply, 100)
+    cluster = network.client.cluster
+    assert (cluster.epoch, cluster.recovery_keys.key_set) == (1, signer_count == 2)
+    assert network.counts["attempts"] < 150
 
 
 def report_occupancy(cluster, config, timeout_s):

@@ -20,7 +20,7 @@ use vumara_authority::{
 };
 use vumara_client::{ClientError, DispatcherClient, SensorClient, ServiceConfig, TrainClient};
 use vumara_config::{ClusterConfig, ClusterDirectory, read_device_keys, read_statements};
-use vumara_launcher::{ChildProcess, PortReservations, Signal};
+use vumara_launcher::{ChildProcess, PortReservations, Signal, build_replica_command};
 use vumara_protocol::frame::{Hello, PONG_FRAME, PROTOCOL_VERSION, RecoveryPart};
 use vumara_protocol::{Challenge, DeviceKeys};
 
@@ -409,6 +409,51 @@ fn a_sensor_that_has_adopted_never_reports_to_an_old_epoch_that_still_runs() {
         let error = report_occupancy(&mut sensors, SILENCE_DURATION).unwrap_err();
         assert!(error.to_string().contains("epoch=0"), "{error}");
     }
+}
+
+#[test]
+fn running_programs_leave_5_replicas_that_still_answer() {
+    let (mut cluster, mut ports) = (start_cluster(), PortReservations::default());
+    let (machine, root) = (
+        Machine::install(&cluster, "machine"),
+        &cluster.directory.0.clone(),
+    );
+    let service = ServiceConfig::from(&machine.load_config());
+    let gateway = Gateway::start(machine.create_sensors(&service), BLOCK_COUNT);
+    let (mut train, _observer) = (machine.connect_train(), machine.start_observer());
+    wait_for_permission(&mut train);
+    kill_replicas(&mut cluster, 5..7);
+    let moves = format_moves(&mut ports, 0..5);
+    let line = format!("recover --cluster . --accept-data-loss --output next {moves}");
+    run_line(root, &format!("{line} replica-5/data replica-6/data"), 0);
+    wait_for_permission(&mut train);
+    machine.wait_for_logged_epochs(&[0]);
+
+    let start_replica = |index| {
+        let path = root.join(format!("new-{index}/replica.toml"));
+        let line = format!(
+            "recover install --config {} next/replica-{index}",
+            path.display()
+        );
+        run_line(root, &line, 0);
+        let command = build_replica_command(Path::new(BINARY), &path);
+        ChildProcess::spawn(command, &path.with_file_name("log"), &[]).unwrap()
+    };
+    let _replicas = Vec::from_iter((0..7).map(start_replica));
+    wait_until("the train has adopted the epoch", || {
+        train.send_request(&create_move(), TIMEOUT).unwrap();
+        train.get_epoch() == 1
+    });
+    assert_eq!(count_permitted_blocks(&train), 0);
+    wait_until("the observer records the epoch", || {
+        let line = "audit verify --epoch 1 --cluster .";
+        run_vumara(&machine.0.0, line.split(' ')).status.success()
+    });
+    wait_until("the gateway reports in the epoch", || {
+        let text = machine.run_line("dispatch --timeout-s 60 show-block B0", 0);
+        text.to_lowercase().contains("occupied")
+    });
+    assert_eq!(gateway.stop().get_epoch(), 1);
 }
 
 #[test]
