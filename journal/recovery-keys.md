@@ -52,6 +52,11 @@ Revocations do need records, and generations below 8 had none. `keys issue` now 
 (`--generation`) or prepares a rotation (`--next-generation`). An operator who prepares a rotation with `--generation` locks that device out in a recovery that may have
 lost answers. That is the safe side, it is printed, and `--revoke DEVICE=GENERATION` overrides it.
 
+## Measured
+
+One run of a release build on a shared machine, with 64,000 devices in the roster but no load, and the directories on tmpfs: `collect` took up to 0.23 s,
+`recover` 2.1 s with 3 new master secrets, `install` up to 0.35 s, and a console with the old cluster file was answered 1.1 s after the last start.
+
 ## Changed tests
 
 | Test | Change |

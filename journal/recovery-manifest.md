@@ -21,6 +21,8 @@ wait, and cause a warning about a move. Assuming the longest allowed lifetime in
 
 ## Who creates the keys
 
+[Recovery keys](recovery-keys.md) later changed these steps.
+
 `recover collect` creates a key on the replica's machine, in a file named after the public key, so repeating it invalidates nothing. Requiring all 7 would
 delay a recovery until lost sites have new machines. So `recover` generates the missing ones, as `init` does for all. Only the signing key is replaced
 in `replica.key`. Its master secret is the newest that the machine has, whether or not the change that announced it was lost.

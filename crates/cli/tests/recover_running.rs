@@ -468,6 +468,7 @@ fn root_leaves_files_that_the_service_user_can_use() {
     // Machine 0 is new, and machine 1 has a new volume, which root has mounted as its data directory.
     fs::remove_dir_all(cluster.get_replica_path(0, "")).unwrap();
     fs::create_dir(cluster.get_replica_path(0, "")).unwrap();
+    fs::create_dir_all(cluster.get_replica_path(1, "programs")).unwrap();
     for name in
         (0..3).flat_map(|index| list_foreign_files(&cluster.get_replica_path(index, ""), USER))
     {

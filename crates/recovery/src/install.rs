@@ -40,6 +40,9 @@ pub struct InstallationReport {
     pub epoch: u32,
     /// The name of the directories with the old files, beside the cluster file and in the data directory.
     pub backup_name: String,
+    /// Whether the replaced cluster file has recovery keys that do not lead to the manifest. A device
+    /// with that file does not adopt the epoch.
+    pub has_other_recovery_keys: bool,
 }
 
 /// An output directory of [`crate::recover_cluster`], whose files are complete and signed.
@@ -109,6 +112,17 @@ impl Source {
         Ok(Some(log))
     }
 
+    /// See [`InstallationReport::has_other_recovery_keys`].
+    fn is_refused_by(&self, cluster_file: &Path) -> bool {
+        let old = ClusterConfig::load_initial(cluster_file).ok();
+        (old.and_then(|it| it.to_recovery_state())
+            .map(StatementLog::new))
+        .is_some_and(|mut log| {
+            log.add_verified(self.statements.clone());
+            log.state().epoch < self.cluster.epoch
+        })
+    }
+
     fn is_installed_at(&self, cluster_file: &Path) -> bool {
         let new = self.cluster.initial();
         ClusterConfig::load_initial(cluster_file).is_ok_and(|old| {
@@ -176,6 +190,7 @@ pub fn install_public_files(cluster_file: &Path, source: &Path) -> Result<Instal
     let source = Source::load(source)?;
     let stored = read_statements(&cluster_file.with_file_name(ClusterDirectory::STATEMENTS_FILE));
     let log = source.check_succession(cluster_file, stored.unwrap_or_default())?;
+    let has_other_recovery_keys = source.is_refused_by(cluster_file);
     // Later changes may have followed a complete installation.
     if !source.is_installed_at(cluster_file) {
         source.replace_public_files(cluster_file, log)?;
@@ -184,6 +199,7 @@ pub fn install_public_files(cluster_file: &Path, source: &Path) -> Result<Instal
         replica: None,
         epoch: source.cluster.epoch,
         backup_name: source.get_backup_name(),
+        has_other_recovery_keys,
     })
 }
 
@@ -219,6 +235,7 @@ pub fn install_epoch(config_path: &Path, source_directory: &Path) -> Result<Inst
     );
     let log = source.check_succession(&config.cluster_file, read_machine_statements(&config))?;
     let new_key_file = find_new_key_file(&config, cluster, source_directory)?;
+    let has_other_recovery_keys = source.is_refused_by(&config.cluster_file);
 
     let owner = ServiceOwner::find(&config);
     for directory in [&config.key_file, &config.cluster_file].map(|it| it.with_file_name("")) {
@@ -248,8 +265,8 @@ pub fn install_epoch(config_path: &Path, source_directory: &Path) -> Result<Inst
     let pinned_keys = ClusterConfig::get_pinned_keys_file(&config.data_directory, cluster.epoch);
     written_paths.extend(list_data_files(&config.data_directory)?);
     written_paths.extend([config_path.to_owned(), data_backup, pinned_keys]);
+    written_paths.extend(pin_running_program(config_path, &config)?);
     owner.take_paths(written_paths)?;
-    pin_running_program(config_path, &config)?;
     // Another machine with this key and a new log would be a second copy of the replica.
     _ = fs::remove_file(
         source_directory.join(get_new_key_name(cluster.get_replica(replica).public_key)),
@@ -262,6 +279,7 @@ pub fn install_epoch(config_path: &Path, source_directory: &Path) -> Result<Inst
         replica: Some(replica),
         epoch: cluster.epoch,
         backup_name,
+        has_other_recovery_keys,
     })
 }
 

@@ -24,10 +24,8 @@ use std::sync::Arc;
 use anyhow::{Result, anyhow, ensure};
 use vumara_authority::Recovery;
 use vumara_change::{PublishedChange, ReplicaAddresses, ReplicaChange};
-use vumara_config::{ClusterConfig, ProvisioningFile, RecoveryKey, StatementLog};
-use vumara_protocol::{
-    BatchId, MATCH_QUORUM, MAX_FAULTY_COUNT, MAX_STATEMENT_BYTES, ReplicaId, SigningKey,
-};
+use vumara_config::{ClusterConfig, ProvisioningFile, StatementLog};
+use vumara_protocol::{BatchId, MATCH_QUORUM, MAX_FAULTY_COUNT, ReplicaId};
 
 pub use self::audit_log::AuditTail;
 pub use self::collect::{CollectionReport, collect_evidence};
@@ -139,7 +137,7 @@ pub fn recover_cluster(
         None => Vec::new(),
     };
     let epoch = choose_epoch(old_cluster, options, &survivors)?;
-    check_epoch_is_unsigned(epoch, log.as_ref(), &signers)?;
+    signing::check_epoch_is_unsigned(epoch, log.as_ref(), &signers)?;
     let collected_keys = collect::read_new_keys(&options.survivors, old_cluster.cluster_id)?;
     let initial = old_cluster.initial();
     let layout = initial.load_layout()?;
@@ -263,39 +261,13 @@ pub fn recover_cluster(
         addresses: &options.addresses,
         log: log.as_ref(),
     };
-    let mut signing_seeds = BTreeMap::new();
-    let mut public_keys = initial.get_public_keys();
-    for (replica, public_key) in ReplicaId::all().zip(&mut public_keys) {
-        let refused_keys = new_epoch.list_refused_keys(initial, replica);
-        *public_key = match collected_keys.offers.get(&replica) {
-            Some(offer)
-                if !refused_keys.contains(&offer.previous_key)
-                    && !options.renewed_replicas.contains(&replica) =>
-            {
-                offer.public_key
-            }
-            _ => SigningKey::from_seed(*signing_seeds.entry(replica).or_insert(rand::random()))
-                .public_key(),
-        };
-    }
+    let mut offers = collected_keys.offers.clone();
+    offers.retain(|replica, _| !options.renewed_replicas.contains(replica));
+    let (public_keys, signing_seeds) = new_epoch.choose_keys(initial, &offers, rand::random);
     let mut new_cluster = new_epoch.create_cluster_file(initial, public_keys)?;
     (new_cluster.validate()).map_err(|error| anyhow!("in the new epoch, {}", error.message))?;
     (changes.iter_published()).try_for_each(|change| new_cluster.add_change(change))?;
-    if let Some(manifest) = new_cluster.create_manifest() {
-        // The rest is for the other fields and the signatures.
-        let (byte_count, limit) = (
-            manifest.get_manifest().map_or(0, str::len),
-            MAX_STATEMENT_BYTES - 512,
-        );
-        ensure!(
-            byte_count <= limit,
-            "the manifest has byte_count={byte_count}, but at most {limit} can be served: delete \
-             [recovery_keys] from the cluster file, and give every device the new one"
-        );
-        signers
-            .iter()
-            .try_for_each(|key| key.check_statement(&manifest))?;
-    }
+    signing::check_manifest(&new_cluster, &signers)?;
     let output = output::EpochOutput {
         cluster: &new_cluster,
         layout: &layout,
@@ -363,22 +335,4 @@ fn choose_epoch(
         "epoch={epoch} must be greater than the old epoch={highest_epoch}"
     );
     Ok(epoch)
-}
-
-/// A signed epoch may have run, even if no input has its data. So only `--epoch` passes over it.
-fn check_epoch_is_unsigned(
-    epoch: u32,
-    log: Option<&StatementLog>,
-    signers: &[RecoveryKey],
-) -> Result<()> {
-    let signed_epoch = (signers.iter().filter_map(RecoveryKey::signed_epoch))
-        .chain(log.map(|log| log.state().epoch))
-        .fold(0, u32::max);
-    ensure!(
-        epoch > signed_epoch,
-        "the recovery keys have signed epoch={signed_epoch}: if it has run, pass its cluster file and new \
-         evidence. To discard it, pass --epoch {}",
-        signed_epoch.saturating_add(1)
-    );
-    Ok(())
 }

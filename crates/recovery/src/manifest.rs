@@ -7,7 +7,11 @@ use anyhow::{Result, ensure};
 use vumara_change::{Chain, ChangeLog, ReplicaAddresses, SignedLink};
 use vumara_config::{ClusterConfig, StatementLog};
 use vumara_execution::StateMachine;
-use vumara_protocol::{Ancestor, Checkpoint, Inheritance, PublicKey, REPLICA_COUNT, ReplicaId};
+use vumara_protocol::{
+    Ancestor, Checkpoint, Inheritance, PublicKey, REPLICA_COUNT, ReplicaId, SigningKey,
+};
+
+use crate::collect::KeyOffer;
 
 /// How many keys of discarded epochs are retired from each machine's evidence, and from unverified
 /// links. That covers 36 recoveries, and bounds what a faulty machine can add to the manifest.
@@ -48,9 +52,28 @@ pub(super) struct NewEpoch<'a> {
 }
 
 impl NewEpoch<'_> {
+    /// Returns all 7 public keys, and the private ones of the replicas without an acceptable offer.
+    pub fn choose_keys(
+        &self,
+        old: &ClusterConfig,
+        offers: &BTreeMap<ReplicaId, KeyOffer>,
+        create_seed: impl Fn() -> [u8; 32],
+    ) -> ([PublicKey; REPLICA_COUNT], BTreeMap<ReplicaId, [u8; 32]>) {
+        let (mut public_keys, mut seeds) = (old.get_public_keys(), BTreeMap::new());
+        for (replica, public_key) in ReplicaId::all().zip(&mut public_keys) {
+            let refused_keys = self.list_refused_keys(old, replica);
+            *public_key = match offers.get(&replica) {
+                Some(offer) if !refused_keys.contains(&offer.previous_key) => offer.public_key,
+                _ => SigningKey::from_seed(*seeds.entry(replica).or_insert(create_seed()))
+                    .public_key(),
+            };
+        }
+        (public_keys, seeds)
+    }
+
     /// Returns the public keys of the key files that were replaced, or that are not of `replica`. Their
     /// master secrets must not enter the epoch.
-    pub fn list_refused_keys(&self, old: &ClusterConfig, replica: ReplicaId) -> Vec<PublicKey> {
+    fn list_refused_keys(&self, old: &ClusterConfig, replica: ReplicaId) -> Vec<PublicKey> {
         let mut keys = Vec::from_iter(
             (ReplicaId::all().zip(old.get_public_keys()))
                 .chain((self.old_chain.iter_links()).filter_map(|it| it.amendment.get_new_key()))

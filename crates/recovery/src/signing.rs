@@ -8,10 +8,13 @@ use vumara_config::{
     read_statements, replace_toml, write_statements,
 };
 use vumara_protocol::{
-    RECOVERY_QUORUM, RecoveryKeys, RecoveryState, RecoveryStatement, ReplicaId, SignedStatement,
-    StatementContent,
+    MAX_STATEMENT_BYTES, RECOVERY_QUORUM, RecoveryKeys, RecoveryState, RecoveryStatement,
+    ReplicaId, SignedStatement, StatementContent,
 };
 use vumara_server::{create_directory, create_recovery_keys};
+
+/// Leaves room for a statement's other fields and its signatures.
+const MAX_MANIFEST_BYTES: usize = MAX_STATEMENT_BYTES - 512;
 
 /// The last statement of a file, after some keys have signed it.
 #[derive(Clone, Debug)]
@@ -45,6 +48,38 @@ pub(super) fn load_signers(paths: &[PathBuf], state: &RecoveryState) -> Result<V
         signers.push(key);
     }
     Ok(signers)
+}
+
+/// A signed epoch may have run, even if no input has its data. So only `--epoch` passes over it.
+pub(super) fn check_epoch_is_unsigned(
+    epoch: u32,
+    log: Option<&StatementLog>,
+    signers: &[RecoveryKey],
+) -> Result<()> {
+    let signed_epoch = (signers.iter().filter_map(RecoveryKey::signed_epoch))
+        .chain(log.map(|log| log.state().epoch))
+        .fold(0, u32::max);
+    ensure!(
+        epoch > signed_epoch,
+        "the recovery keys have signed epoch={signed_epoch}: if it has run, pass its cluster file and new \
+         evidence. To discard it, pass --epoch {}",
+        signed_epoch.saturating_add(1)
+    );
+    Ok(())
+}
+
+/// Fails unless `signers` would sign the manifest of `cluster`, and replicas could serve it.
+pub(super) fn check_manifest(cluster: &ClusterConfig, signers: &[RecoveryKey]) -> Result<()> {
+    let Some(manifest) = cluster.create_manifest() else {
+        return Ok(());
+    };
+    let byte_count = manifest.get_manifest().map_or(0, str::len);
+    ensure!(
+        byte_count <= MAX_MANIFEST_BYTES,
+        "the manifest has byte_count={byte_count}, but at most {MAX_MANIFEST_BYTES} can be served: delete \
+         [recovery_keys] from the cluster file, and give every device the new one"
+    );
+    Ok((signers.iter()).try_for_each(|key| key.check_statement(&manifest))?)
 }
 
 /// Returns the file of statements at or in `path`, and its statements. The last one is to be signed.

@@ -1,7 +1,7 @@
 //! What a recovery does about upgrades.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -44,12 +44,19 @@ pub(super) fn import_certified_state(
 
 /// Makes a replica that has staged programs run the new epoch with this one, which has written its
 /// files. The installed program may be older, and the old epoch's upgrades no longer select another.
-pub(super) fn pin_running_program(config_path: &Path, config: &ReplicaConfig) -> Result<()> {
+/// Returns the files of the programs' directory.
+pub(super) fn pin_running_program(
+    config_path: &Path,
+    config: &ReplicaConfig,
+) -> Result<Vec<PathBuf>> {
     let installation = open_installation(Arc::new(OsFileSystem), config_path, config)?;
-    if fs::exists(installation.programs.directory())? {
-        let (digest, _) =
-            (installation.programs).stage_program(&find_running_program()?, usize::MAX)?;
-        installation.pin_program(digest)?;
+    let programs = &installation.programs;
+    if !fs::exists(programs.directory())? {
+        return Ok(Vec::new());
     }
-    Ok(())
+    let (digest, _) = programs.stage_program(&find_running_program()?, usize::MAX)?;
+    installation.pin_program(digest)?;
+    (fs::read_dir(programs.directory())?)
+        .map(|entry| Ok(entry?.path()))
+        .collect()
 }

@@ -148,6 +148,11 @@ fn run_step(step: Step, cluster: &ClusterArgument) -> Result<()> {
                 Some(config) => install_epoch(&config, &source)?,
                 None => install_public_files(&cluster.load_initial_config()?.path, &source)?,
             };
+            if report.has_other_recovery_keys {
+                print_diagnostic!(
+                    "warning: the recovery_keys of the replaced cluster file have not signed this epoch, so a device with that file needs the new one"
+                );
+            }
             let (epoch, backup_name) = (report.epoch, report.backup_name);
             writeln!(
                 stdout,

@@ -241,6 +241,14 @@ fn a_cluster_gets_its_first_keys_once_and_only_with_the_provisioning_file() {
     let options = fixture.create_options("b", 4, fixture.list_key_files("first", &[1, 2]));
     fixture.recover_into("b", &options).unwrap();
     assert_eq!(fixture.follow_statements("b").epoch, 1);
+    // The replicas' cluster files still have the keys of `init`.
+    let [config_path, source] =
+        ["replica-0/replica.toml", "b/replica-0"].map(|it| fixture.get_path(it));
+    assert!(
+        install_epoch(&config_path, &source)
+            .unwrap()
+            .has_other_recovery_keys
+    );
 }
 
 #[test]
@@ -277,7 +285,11 @@ fn public_files_are_installed_beside_a_cluster_file_but_not_for_a_replica() {
         assert_error(describe_error(install_files(name, source)), "pass --config");
     }
     for _ in 0..2 {
-        install_files("cluster.toml", "a").unwrap();
+        assert!(
+            !install_files("cluster.toml", "a")
+                .unwrap()
+                .has_other_recovery_keys
+        );
         let [new, old] =
             ["", "before-epoch-1"].map(|it| ClusterConfig::load(&fixture.get_path(it)).unwrap());
         assert_eq!(

@@ -3,11 +3,12 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use parking_lot::Mutex;
@@ -141,11 +142,12 @@ impl EpochWatcher {
         }
     }
 
-    fn list_file_versions(&self) -> [Option<(SystemTime, u64)>; 2] {
+    /// The time of the last change also shows a corrected owner or mode.
+    fn list_file_versions(&self) -> [Option<(i64, i64, u64)>; 2] {
         let [statements_file, _] = self.config.list_statement_files();
         [&self.config.cluster_file, &statements_file].map(|path| {
             let metadata = fs::metadata(path).ok()?;
-            Some((metadata.modified().ok()?, metadata.len()))
+            Some((metadata.ctime(), metadata.ctime_nsec(), metadata.len()))
         })
     }
 
