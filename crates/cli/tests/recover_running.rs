@@ -206,8 +206,20 @@ fn cut_off_replicas_that_return_stop_for_good_and_lead_a_train_to_the_new_epoch(
     let mut ports = PortReservations::default();
     let moves =
         (0..5).map(|index| format!(" --address={index}={}", reserve_base_address(&mut ports)));
-    let options = format!("--accept-data-loss{}", String::from_iter(moves));
+    let options = format!("--accept-data-loss padding-0{}", String::from_iter(moves));
+    // These retired keys make the manifest longer than 2 frames.
+    let used_keys = Vec::from_iter((0..256).map(|index| format!("{index:064x}")));
+    let text = format!(
+        "format_version = 1\ncluster_id = \"{}\"\nreplica_index = 0\nused_keys = {used_keys:?}",
+        old.cluster_id
+    );
+    fs::create_dir(root.join("padding-0")).unwrap();
+    fs::write(root.join("padding-0/new-key.toml"), text).unwrap();
     build_epoch(&root, "epoch-1", 5..7, &options);
+    let byte_count = fs::metadata(root.join("epoch-1/recovery.bin"))
+        .unwrap()
+        .len();
+    assert!(byte_count > 2 * vumara_protocol::frame::RECOVERY_PART_BYTES as u64);
     let mut new_processes = Vec::new();
     for index in 0..5 {
         let config_path = root.join(format!("new-{index}/replica.toml"));
