@@ -68,6 +68,15 @@ impl SignedDevice {
         }
     }
 
+    /// Keeps only the keys, the connections and the count of tickets.
+    pub(crate) fn discard_state(&mut self) {
+        let Session { handle, group, .. } = self.session;
+        *self = Self {
+            last_ticket: self.last_ticket,
+            ..Self::new(handle, group, DeviceKeys::clone(&self.session.keys))
+        };
+    }
+
     fn is_train(&self) -> bool {
         matches!(self.session.handle, DeviceHandle::Train(_))
     }

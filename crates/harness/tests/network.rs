@@ -50,13 +50,13 @@ fn power_loss_of_one_area_spares_the_trains_of_the_other() {
 }
 
 #[test]
-fn every_area_has_dispatchers_and_changes() {
+fn areas_have_dispatchers_changes_and_restarting_trains() {
     let scenario = [
         "duration_s = 8\ndrain_s = 120\n\
          [railway]\ntrain_count = 200\narea_count = 2\narea_weights = [2, 1]\nmotion_speedup = 20\n\
          [connections]\ntrains_per_connection = 100\nsensors_per_connection = 1000\n\
          [load]\ndispatcher_interval_ms = 100\nstop_interval_ms = 100\nstuck_sensor_interval_ms = 500\n\
-         stop_all = [{ at_s = 1, duration_s = 1 }]\n\
+         train_restart_interval_ms = 250\nstop_all = [{ at_s = 1, duration_s = 1 }]\n\
          [replicas.consensus]\nmin_tick_interval_us = 20000\n",
         &format_fault("replace_replica_key", "3", "at_s = 1"),
         &format_fault("change_layout", "", "area = 1; at_s = 1"),
@@ -70,6 +70,7 @@ fn every_area_has_dispatchers_and_changes() {
     assert_eq!(report["faults"][1]["effect_count"], 5);
     assert_eq!(report["stop_all"]["offered"], 200);
     assert_ne!(report["stops"]["answered"], 0);
+    assert_ne!(report["railway"]["train_restart_count"], 0);
     for area in 0..2 {
         let path = workspace.get_path(&format!("history.area-{area}.jsonl"));
         let history = std::fs::read_to_string(path).unwrap();

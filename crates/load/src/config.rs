@@ -151,6 +151,9 @@ pub struct LoadConfig {
     /// observation ahead of it, or as often by a dispatcher (of share 0, for one cluster). Up to 8 dispatchers take
     /// turns, from index 3 and without the roster's last 3.
     pub stop_interval_ms: Option<u64>,
+    /// With it, one train's client restarts per interval. In a network, a train that is asking for track
+    /// beyond a border precedes the others.
+    pub train_restart_interval_ms: Option<u64>,
     /// Dispatcher 2 stops all trains in these intervals, which must ascend and not overlap.
     pub stop_alls: Vec<StopAll>,
     /// With it, each thread records a history stream there, or in the subdirectory with each area's
@@ -189,6 +192,7 @@ impl LoadConfig {
             stuck_sensor_interval_ms: None,
             rescue_interval_ms: None,
             stop_interval_ms: None,
+            train_restart_interval_ms: None,
             stop_alls: Vec::new(),
             history_directory: None,
             clock_uncertainty_us: 0,
@@ -274,6 +278,11 @@ impl LoadConfig {
             ("stuck_sensor_interval_ms", self.stuck_sensor_interval_ms, 3),
             ("rescue_interval_ms", self.rescue_interval_ms, 3),
             ("stop_interval_ms", self.stop_interval_ms, 0),
+            (
+                "train_restart_interval_ms",
+                self.train_restart_interval_ms,
+                0,
+            ),
         ] {
             if let Some(interval_ms) = interval_ms {
                 check_range(field, interval_ms, 1..=3_600_000)?;

@@ -193,6 +193,8 @@ pub struct LoadResult {
     pub passed_sensor_count: u64,
     /// The failed trains that a rescuer coupled to.
     pub rescued_train_count: u64,
+    /// The restarts of trains' clients.
+    pub train_restart_count: u64,
     /// The physical railway at the end. Its distance and junction count cover the measurement.
     pub railway: Statistics,
     /// Empty for one cluster.
@@ -259,6 +261,7 @@ impl LoadResult {
         self.checked_permission_count += other.checked_permission_count;
         self.repeated_request_count += other.repeated_request_count;
         self.repeated_report_count += other.repeated_report_count;
+        self.train_restart_count += other.train_restart_count;
         self.extended_count += other.extended_count;
         self.passed_sensor_count += other.passed_sensor_count;
         self.rescued_train_count += other.rescued_train_count;

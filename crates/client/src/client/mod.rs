@@ -251,6 +251,13 @@ impl Client {
         with_session!(self, device, ensure_open(now, &mut self.outbox));
     }
 
+    /// Does for one train of a shared client what a restart of its process would do: the train loses its
+    /// permission and its unanswered request, and opens a new session.
+    pub fn restart_train(&mut self, now: Micros, train: TrainHandle) {
+        self.trains[train.0 as usize].discard_state();
+        self.open_session(now, DeviceHandle::Train(train));
+    }
+
     /// Installs `keys` for `device`, and starts opening a session with them. Keys of the next
     /// generation revoke the current ones. An unanswered report or request is sent again, and a
     /// train keeps its permission. An unanswered command is abandoned.

@@ -160,8 +160,7 @@ impl NetworkClient {
             return Err(self.describe_error(area, error));
         }
         let handle = NetworkTrainHandle(self.trains.len() as u32);
-        let cluster_ids = Vec::from_iter(self.network.areas().iter().map(|area| area.cluster_id));
-        self.trains.push(NetworkTrain::new(group, &cluster_ids));
+        (self.trains).push(NetworkTrain::new(group, &self.list_cluster_ids()));
         for (area, keys) in keys {
             self.open_session(now, handle, area, keys);
         }
@@ -172,6 +171,16 @@ impl NetworkClient {
     /// [`crate::LinkStore::has_stop`], and pass [`Planner::find_stop_to_store`] to that store.
     pub fn restore_stop(&mut self, train: NetworkTrainHandle, area: AreaId) {
         self.trains[train.0 as usize].planner.restore_stop(area);
+    }
+
+    fn list_cluster_ids(&self) -> Vec<[u8; 16]> {
+        Vec::from_iter(self.network.areas().iter().map(|area| area.cluster_id))
+    }
+
+    /// Calls [`Client::restart_train`] in every area, and discards the plan of `train`.
+    pub fn restart_train(&mut self, now: Micros, train: NetworkTrainHandle) {
+        let planner = Planner::new(&self.list_cluster_ids());
+        self.trains[train.0 as usize].restart(now, planner, &mut self.areas);
     }
 
     /// Calls [`Client::replace_keys`] in `area`, or gives the train its first keys there.

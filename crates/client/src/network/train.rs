@@ -46,6 +46,16 @@ impl NetworkTrain {
         }
     }
 
+    pub(super) fn restart(&mut self, now: Micros, planner: Planner, areas: &mut [AreaClient]) {
+        (self.planner, self.has_requested) = (planner, false);
+        for (area, AreaClient { client, .. }) in (0..).map(AreaId).zip(&mut *areas) {
+            if let Some(handle) = self.find_handle(area) {
+                client.restart_train(now, handle);
+            }
+        }
+        self.update_connections(areas);
+    }
+
     /// Must precede the requests that follow from one that the application makes at `now`.
     pub(super) fn record_request(&mut self, now: Micros, areas: &mut [AreaClient]) {
         self.has_requested = true;

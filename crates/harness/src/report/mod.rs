@@ -121,6 +121,7 @@ pub struct RailwayReport {
     pub handover_share: f64,
     pub passed_sensor_count: u64,
     pub rescued_train_count: u64,
+    pub train_restart_count: u64,
     pub checked_permission_count: u64,
 }
 
@@ -283,6 +284,7 @@ impl Report {
                 statistics: railway,
                 passed_sensor_count: load.passed_sensor_count,
                 rescued_train_count: load.rescued_train_count,
+                train_restart_count: load.train_restart_count,
                 checked_permission_count: load.checked_permission_count,
                 handover_share: railway.handover_train_count as f64
                     / railway.train_count.max(1) as f64,

@@ -187,6 +187,7 @@ pub struct Load {
     pub dispatcher_interval_ms: Option<u64>,
     pub stuck_sensor_interval_ms: Option<u64>,
     pub rescue_interval_ms: Option<u64>,
+    pub train_restart_interval_ms: Option<u64>,
     /// 0 disables the stops.
     stop_interval_ms: Option<u64>,
     pub stop_all: Vec<StopAll>,
@@ -334,6 +335,10 @@ impl Scenario {
                 self.load.stuck_sensor_interval_ms,
             ),
             ("load.rescue_interval_ms", self.load.rescue_interval_ms),
+            (
+                "load.train_restart_interval_ms",
+                self.load.train_restart_interval_ms,
+            ),
         ] {
             check_option(name, interval_ms, 1..=3_600_000)?;
         }

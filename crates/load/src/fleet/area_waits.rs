@@ -147,6 +147,10 @@ impl AreaWaits {
             RequestClass::AcrossBorder
         };
         tickets.retain(|(area, _)| path.iter().any(|it| it.area == *area));
+        if tickets.is_empty() {
+            // A client that has restarted sends the request only once a session is open.
+            tickets.extend(path.first().map(|it| (it.area, Ticket(1))));
+        }
         train.last_ticket.0 += 1;
         train.pending.push_back(PendingRequest {
             ticket: train.last_ticket,

@@ -13,6 +13,7 @@ use vumara_railway::Railway;
 use super::clients::Clients;
 use super::dispatchers::{create_dispatchers, create_incident_dispatchers, create_stop_sources};
 use super::epochs::create_stream;
+use super::stops::StopTimer;
 use super::{Fleet, SimulatedSensor, SimulatedTrain, Stage};
 use crate::reactions::{HandoverTracker, StopAllTracker, StopTracker};
 use crate::schedule::Schedule;
@@ -210,6 +211,8 @@ impl Fleet {
             dispatchers,
             incidents,
             stop_sources,
+            restart_timer: (config.train_restart_interval_ms)
+                .map(|ms| StopTimer::new(ms * 1000, region_index, setup.region_count)),
             pending_commands: Vec::from_iter(
                 (0..dispatcher_count).map(|_| PendingWaits::default()),
             ),

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use vumara_authority::{BlockId, Command, HeldBlock, Request, SegmentId, SensorState, TrainReply};
 use vumara_client::{
     Client, ConnectionId, DeviceHandle, DispatcherHandle, Endpoint, Event, GroupId, LinkStore,
-    Micros, ReplicaStatus, SensorHandle, Ticket, TrainHandle,
+    Micros, NetworkTrainHandle, ReplicaStatus, SensorHandle, Ticket, TrainHandle,
 };
 use vumara_config::ClusterConfig;
 use vumara_layout::AreaId;
@@ -166,6 +166,13 @@ impl Clients {
         match self {
             Self::Cluster(client) => client.open_session(now, device),
             Self::Network(areas) => areas.open_session(now, device),
+        }
+    }
+
+    pub(super) fn restart_train(&mut self, now: Micros, train: TrainHandle) {
+        match self {
+            Self::Cluster(client) => client.restart_train(now, train),
+            Self::Network(areas) => (areas.client).restart_train(now, NetworkTrainHandle(train.0)),
         }
     }
 

@@ -9,6 +9,7 @@ mod dispatchers;
 mod drain;
 mod epochs;
 mod permission;
+mod restarts;
 mod sending;
 mod stops;
 
@@ -36,7 +37,7 @@ use crate::wait_recorder::{PendingWaits, WaitRecorder};
 use crate::{LoadError, LoadResult, Progress};
 use clients::Clients;
 use dispatchers::{IncidentDispatchers, SimulatedDispatcher};
-use stops::StopSources;
+use stops::{StopSources, StopTimer};
 
 /// The steps of start-up, in order.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -91,6 +92,7 @@ pub(crate) struct Fleet {
     dispatchers: Vec<SimulatedDispatcher>,
     incidents: Option<IncidentDispatchers>,
     stop_sources: StopSources,
+    restart_timer: Option<StopTimer>,
     /// By dispatcher handle.
     pending_commands: Vec<PendingWaits>,
 

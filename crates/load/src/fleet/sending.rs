@@ -40,6 +40,7 @@ impl Fleet {
             }
             next_due_us = next_due_us.min(self.send_due_commands(now)?);
             self.advance_incidents(now)?;
+            self.restart_due_train(now)?;
         } else {
             self.advance_drain(now)?;
             next_due_us = now + SIMULATION_STEP_US;

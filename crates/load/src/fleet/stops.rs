@@ -38,7 +38,7 @@ impl StopTimer {
     }
 
     /// Returns the scheduled time if that is at most `now`. Later ones up to `now` are skipped.
-    fn poll_expiry(&mut self, now: Micros) -> Option<Micros> {
+    pub(super) fn poll_expiry(&mut self, now: Micros) -> Option<Micros> {
         let due_us = self.due_us;
         self.due_us += (now.checked_sub(due_us)? / self.period_us + 1) * self.period_us;
         Some(due_us)
@@ -75,6 +75,7 @@ impl Fleet {
         let intervals = self.setup.config.stop_alls.iter();
         self.stop_alls.intervals_us = intervals.map(|it| it.to_interval_us(start_us)).collect();
         let start_timer = |timer: &mut StopTimer| timer.due_us = start_us + timer.phase_us;
+        self.restart_timer.as_mut().map(start_timer);
         self.stop_sources.occupancy_timer.as_mut().map(start_timer);
         for dispatcher in &mut self.stop_sources.dispatchers {
             match &mut dispatcher.duty {

@@ -31,6 +31,8 @@ enum Tenure {
     Held,
     /// The holder has called the release, and the sensor still observes `Occupied`.
     Released,
+    /// The holder has restarted, so no other train gets the block for minutes after its release.
+    Withheld,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -156,8 +158,21 @@ impl HandoverTracker {
         });
         self.interrupt_handovers(now, train);
         for block in released {
-            self.get_block_mut(block).tenure = Tenure::Released;
-            self.begin_handover(now, block);
+            let state = self.get_block_mut(block);
+            if state.tenure != Tenure::Withheld {
+                state.tenure = Tenure::Released;
+                self.begin_handover(now, block);
+            }
+        }
+    }
+
+    /// Records that the client of `train` has restarted. Its blocks then start no handover.
+    pub(crate) fn handle_restart(&mut self, now: Micros, train: u32) {
+        self.update_train(train, |state| state.impediment = Impediment::Stop);
+        self.interrupt_handovers(now, train);
+        let state = self.get_train(train);
+        for block in SmallVec::<[BlockId; 16]>::from_slice(&state.path[..state.held_count]) {
+            self.get_block_mut(block).tenure = Tenure::Withheld;
         }
     }
 
