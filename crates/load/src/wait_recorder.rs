@@ -11,6 +11,11 @@ use crate::{SLOT_US, WaitHistogram, WaitLog, WaitSlot};
 
 /// A slot is converted to the sparse form this long after its start.
 const COMPACTION_AGE_US: Micros = 500_000;
+/// After an outage each device ends a wait in hundreds of old slots. Recording those at once would stall
+/// the thread, and so delay the devices of the areas that had no outage.
+const MIN_DEFERRED_WAIT_US: Micros = 5_000_000;
+/// Up to 64 MiB.
+const MAX_DEFERRED_COUNT: usize = 1 << 22;
 
 /// A [`WaitSlot`] with constant-time recording.
 struct DenseSlot {
@@ -35,7 +40,7 @@ impl DenseSlot {
         self.totals.offered += 1;
         self.totals.answered += u64::from(is_answered);
         self.totals.max_wait_us = self.totals.max_wait_us.max(wait_us);
-        self.totals.last_completion_us = ended_us;
+        self.totals.last_completion_us = self.totals.last_completion_us.max(ended_us);
         self.histogram
             .record(wait_us.min(u32::MAX.into()))
             .expect("the histogram resizes itself");
@@ -81,6 +86,8 @@ pub(crate) struct WaitRecorder {
     /// Inputs that are scheduled outside it count only in the live figures.
     pub(crate) measured_us: Range<Micros>,
     recent_slots: FxHashMap<Micros, DenseSlot>,
+    /// The scheduled and the end time of long waits that were answered, and are in no slot yet.
+    deferred_waits: Vec<(Micros, Micros)>,
     log: WaitLog,
     /// The waits that ended since the last [`Self::take_live_waits`].
     live: DenseSlot,
@@ -93,6 +100,7 @@ impl WaitRecorder {
         Self {
             measured_us: Micros::MAX..Micros::MAX,
             recent_slots: FxHashMap::default(),
+            deferred_waits: Vec::new(),
             log: WaitLog::default(),
             live: DenseSlot::default(),
             pending_count: 0,
@@ -128,12 +136,31 @@ impl WaitRecorder {
         ended_us: Micros,
         is_answered: bool,
     ) {
-        if self.measured_us.contains(&scheduled_us) {
-            let slot = self
-                .recent_slots
-                .entry(scheduled_us - scheduled_us % SLOT_US)
-                .or_default();
-            slot.record_wait(scheduled_us, ended_us, is_answered);
+        if !self.measured_us.contains(&scheduled_us) {
+            return;
+        }
+        if is_answered && ended_us >= scheduled_us + MIN_DEFERRED_WAIT_US {
+            self.deferred_waits.push((scheduled_us, ended_us));
+            if self.deferred_waits.len() == MAX_DEFERRED_COUNT {
+                self.record_deferred_waits();
+            }
+        } else {
+            (self.get_slot(scheduled_us)).record_wait(scheduled_us, ended_us, is_answered);
+        }
+    }
+
+    #[inline]
+    fn get_slot(&mut self, scheduled_us: Micros) -> &mut DenseSlot {
+        (self
+            .recent_slots
+            .entry(scheduled_us - scheduled_us % SLOT_US))
+        .or_default()
+    }
+
+    #[cold]
+    fn record_deferred_waits(&mut self) {
+        for (scheduled_us, ended_us) in std::mem::take(&mut self.deferred_waits) {
+            (self.get_slot(scheduled_us)).record_wait(scheduled_us, ended_us, true);
         }
     }
 
@@ -168,6 +195,7 @@ impl WaitRecorder {
     }
 
     pub(crate) fn into_log(mut self) -> WaitLog {
+        self.record_deferred_waits();
         self.compact_slots(Micros::MAX);
         self.log
     }
