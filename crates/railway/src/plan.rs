@@ -59,7 +59,11 @@ pub struct Plan {
 
 /// The most trains that can run on `layout` without deadlock. Traffic is slow near this count.
 pub fn count_train_capacity(layout: &Layout) -> Result<u32, RailwayError> {
-    Ok(sum_capacities(&build_circuits(layout, layout.routes())?))
+    Ok(sum_capacities(&build_circuits(
+        layout,
+        layout.routes(),
+        &|_| AreaId(0),
+    )?))
 }
 
 /// A train count at which traffic flows freely on an imported `layout`: an eighth of its capacity.
@@ -81,13 +85,17 @@ fn discard_unneeded_shuttles(circuits: &mut Vec<Circuit>, train_count: u32) {
     }
 }
 
-fn build_circuits(layout: &Layout, routes: &[Route]) -> Result<Vec<Circuit>, RailwayError> {
+fn build_circuits(
+    layout: &Layout,
+    routes: &[Route],
+    get_area: &dyn Fn(BlockId) -> AreaId,
+) -> Result<Vec<Circuit>, RailwayError> {
     let min_berth_length_m = compute_min_berth_length_m(layout);
     if routes.is_empty() {
-        let circuits = search_routes(layout, min_berth_length_m);
+        let circuits = search_routes(layout, min_berth_length_m, get_area);
         // If no two long blocks are connected, shorter trains can still run.
         return Ok(if circuits.is_empty() {
-            search_routes(layout, 1)
+            search_routes(layout, 1, get_area)
         } else {
             circuits
         });
@@ -118,7 +126,7 @@ fn build_circuits(layout: &Layout, routes: &[Route]) -> Result<Vec<Circuit>, Rai
 impl Plan {
     /// Places `train_count` trains on the layout's routes. If it declares none, finds routes.
     pub fn new(layout: Arc<Layout>, train_count: u32, seed: u64) -> Result<Self, RailwayError> {
-        let circuits = build_circuits(&layout, layout.routes())?;
+        let circuits = build_circuits(&layout, layout.routes(), &|_| AreaId(0))?;
         Self::from_circuits(layout, circuits, train_count, seed)
     }
 
@@ -130,7 +138,7 @@ impl Plan {
         seed: u64,
     ) -> Result<Self, RailwayError> {
         let (layout, get_area) = (merged.layout(), |block| merged.to_network_block(block).area);
-        let mut circuits = build_circuits(layout, &join_routes(layout, get_area))?;
+        let mut circuits = build_circuits(layout, &join_routes(layout, get_area), &get_area)?;
         for step in circuits.iter_mut().flat_map(|it| &mut it.steps) {
             step.area = get_area(step.block);
         }

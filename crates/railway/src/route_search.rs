@@ -8,7 +8,7 @@ use std::collections::{BinaryHeap, HashMap, HashSet};
 
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
-use vumara_layout::{BlockId, Layout, SegmentId};
+use vumara_layout::{AreaId, BlockId, Layout, SegmentId};
 
 use crate::route::{Circuit, list_passages};
 
@@ -31,6 +31,9 @@ const PASSES: [(usize, u32); 7] = [
     (40, 2),
 ];
 
+/// In a network, so many of [`PASSES`] first run for routes that cross a border.
+const CROSSING_PASS_COUNT: usize = 3;
+
 #[derive(Clone, Copy, PartialEq)]
 enum BlockUse {
     Unused,
@@ -45,8 +48,13 @@ struct RouteSearch<'a> {
     random: ChaCha8Rng,
 }
 
-/// Returns routes that depend only on the layout.
-pub(crate) fn search_routes(layout: &Layout, min_berth_length_m: u32) -> Vec<Circuit> {
+/// Returns routes that depend only on the layout and its division. Long routes through several areas
+/// take their track first.
+pub(crate) fn search_routes(
+    layout: &Layout,
+    min_berth_length_m: u32,
+    get_area: &dyn Fn(BlockId) -> AreaId,
+) -> Vec<Circuit> {
     let mut search = RouteSearch {
         layout,
         min_berth_length_m,
@@ -54,11 +62,25 @@ pub(crate) fn search_routes(layout: &Layout, min_berth_length_m: u32) -> Vec<Cir
         random: ChaCha8Rng::seed_from_u64(0),
     };
     let mut circuits = Vec::new();
-    for (max_walk_length, min_berth_count) in PASSES {
+    let crosses_border = |segments: &[SegmentId]| {
+        let mut areas = segments
+            .iter()
+            .map(|&it| get_area(layout.segment_block(it)));
+        let first_area = areas.next();
+        areas.any(|area| Some(area) != first_area)
+    };
+    let is_network = layout.blocks().any(|block| get_area(block) != AreaId(0));
+    let crossing_passes = PASSES
+        .iter()
+        .take(CROSSING_PASS_COUNT)
+        .filter(|_| is_network);
+    let passes = (crossing_passes.map(|it| (it, true))).chain(PASSES.iter().map(|it| (it, false)));
+    for (&(max_walk_length, min_berth_count), must_cross) in passes {
         let list_starts = |block| layout.block_segments(block).take(MAX_STARTS_PER_BLOCK);
         for start in layout.blocks().flat_map(list_starts) {
             if search.can_become_berth(layout.segment_block(start))
                 && let Some(segments) = search.find_candidate(start, max_walk_length)
+                && (!must_cross || crosses_border(&segments))
             {
                 circuits.extend(search.accept_candidate(&segments, min_berth_count));
             }
