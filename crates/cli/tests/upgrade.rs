@@ -565,3 +565,33 @@ fn an_upgraded_cluster_recovers_with_the_installing_program_and_upgrades_again()
     assert_eq!(count_starts(&cluster, "first", "replica-4/"), 3);
     cluster.assert_path_is_held();
 }
+
+#[test]
+fn a_new_machine_with_the_clusters_program_installed_follows_without_staging() {
+    let mut cluster = start_cluster();
+    let digest = stage_program(&cluster, [0], BINARY);
+    let staged = cluster.get_replica_path(0, &format!("programs/{digest}"));
+    for index in 1..REPLICA_COUNT {
+        let directory = cluster.get_replica_path(index, "programs");
+        fs::create_dir(&directory).unwrap();
+        fs::hard_link(&staged, directory.join(&digest)).unwrap();
+    }
+    apply_change(&cluster, &format!("--release {digest}"));
+    wait_for_upgrade(&cluster, ALL, 1);
+    cluster.kill_replica(6);
+    for name in ["data", "programs"] {
+        fs::remove_dir_all(cluster.get_replica_path(6, name)).unwrap();
+    }
+    cluster.spawn_replica(6);
+    wait_for_upgrade(&cluster, [6], 1);
+
+    // A pin outlasts the data.
+    write_program(&cluster, "patched", "");
+    let command = format_stage_command(&cluster, 6, "patched").replace("stage", "pin");
+    expect_status(&cluster, &command, 0);
+    cluster.kill_replica(6);
+    fs::remove_dir_all(cluster.get_replica_path(6, "data")).unwrap();
+    cluster.spawn_replica(6);
+    wait_for_upgrade(&cluster, [6], 1);
+    assert_eq!(count_starts(&cluster, "patched", "replica --config"), 1);
+}

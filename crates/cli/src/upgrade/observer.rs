@@ -43,7 +43,6 @@ pub fn follow_upgrades(
     let mut follower = UpgradeFollower {
         recorded: installation.read_record()?.map(|it| it.0.certificate),
         installation,
-        running_digest: None,
         missing_digest: None,
     };
     let stop = Shutdown::default();
@@ -86,7 +85,6 @@ pub fn follow_upgrades(
 struct UpgradeFollower {
     installation: Installation,
     recorded: Option<UpgradeCertificate>,
-    running_digest: Option<Digest>,
     /// The last program that was reported as missing.
     missing_digest: Option<Digest>,
 }
@@ -116,10 +114,7 @@ impl UpgradeFollower {
             return Ok(None);
         }
         let release = certificate.statement.release.clone();
-        let running_digest = self
-            .running_digest
-            .map_or_else(compute_running_digest, Ok)?;
-        self.running_digest = Some(running_digest);
+        let running_digest = compute_running_digest()?;
         let digest = release.program_digest;
         let program = self.installation.programs.find_program(digest);
         if program.is_none() && digest != running_digest {

@@ -7,7 +7,7 @@ mod import;
 mod trial;
 
 use std::os::fd::OwnedFd;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::thread::{self, JoinHandle};
@@ -18,11 +18,12 @@ use vumara_config::ClusterConfig;
 use vumara_consensus::timing::WINDOW_TICKS;
 use vumara_consensus::{Micros, Node, UpgradeExport};
 use vumara_execution::{SharedUpgradeReport, export_snapshot};
-use vumara_protocol::{REPLICA_COUNT, ReplicaId, UpgradeCertificate};
+use vumara_protocol::{Digest, REPLICA_COUNT, ReplicaId, UpgradeCertificate};
 use vumara_service::Shutdown;
 use vumara_service::upgrade::{
-    CreateSuccessor, Installation, Predecessor, UpgradeRecord, create_successor, execute_program,
-    fetch_upgrade_report, report_missing_program,
+    CreateSuccessor, Installation, Predecessor, UpgradeRecord, compute_running_digest,
+    create_successor, execute_program, fetch_upgrade_report, find_running_program,
+    report_missing_program,
 };
 use vumara_storage::{FileSystem, SnapshotStore};
 
@@ -161,6 +162,15 @@ impl Upgrader {
         Ok(())
     }
 
+    /// A new machine has the cluster's program installed, and nothing staged.
+    fn find_program(&self, digest: Digest) -> Result<Option<PathBuf>> {
+        let programs = &self.installation.programs;
+        if programs.find_program(digest).is_none() && compute_running_digest()? == digest {
+            programs.stage_program(&find_running_program()?, usize::MAX)?;
+        }
+        Ok(programs.find_program(digest))
+    }
+
     /// Returns `Ok` if the program is not staged. The replica then keeps running, because its peers
     /// may need its vote, its state or the certificate.
     fn start_successor(&self, export: UpgradeExport, shutdown: &Shutdown) -> Result<()> {
@@ -170,22 +180,20 @@ impl Upgrader {
             certificate.statement.number,
         );
         (self.report).update_report(|report| report.certificate = Some(certificate.clone()));
-        let Some(program) = self
+        let selected = self
             .installation
-            .programs
-            .find_program(release.program_digest)
-        else {
+            .select_program(Some(&certificate.statement))?;
+        let digest = selected.unwrap_or(release.program_digest);
+        let Some(program) = self.find_program(digest)? else {
             self.status.update_upgrade(|status| {
-                if status.missing_program.replace(release.program_digest)
-                    != Some(release.program_digest)
-                {
-                    report_missing_program(release.program_digest);
+                if status.missing_program.replace(digest) != Some(digest) {
+                    report_missing_program(digest);
                 }
             });
             return Ok(());
         };
         tracing::info!(
-            configuration_number = number, version = release.version, program_digest = %release.program_digest,
+            configuration_number = number, version = release.version, program_digest = %digest,
             height = certificate.statement.checkpoint.batch.height, has_state = export.snapshot.is_some(),
             "starting another release"
         );

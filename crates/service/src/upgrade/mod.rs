@@ -4,7 +4,8 @@
 
 mod programs;
 
-use std::io::Write;
+use std::fs::File;
+use std::io::{BufWriter, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -18,7 +19,7 @@ use anyhow::{Context, Error, Result, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vumara_config::{Visibility, replace_file};
 use vumara_protocol::frame::UPGRADE_REQUEST_FRAME;
-use vumara_protocol::{Digest, UpgradeCertificate, UpgradeReport};
+use vumara_protocol::{Digest, UpgradeCertificate, UpgradeReport, UpgradeStatement};
 use vumara_storage::{FileSystem, Identity, UpgradeFile};
 
 use crate::Shutdown;
@@ -152,11 +153,14 @@ impl Installation {
 
     /// Makes every start until the next upgrade or recovery run the staged program `digest`.
     pub fn pin_program(&self, digest: Digest) -> Result<()> {
-        let text = self.format_pin_prefix(self.read_record()?.as_ref()) + &digest.to_string();
+        let record = self.read_record()?;
+        let number = record.map_or(0, |(record, _)| record.certificate.statement.number);
+        let write_pin =
+            |writer: &mut BufWriter<File>| writeln!(writer, "{} {number} {digest}", self.epoch);
         Ok(replace_file(
             &self.get_pin_file(),
             Visibility::Public,
-            |writer| writeln!(writer, "{text}"),
+            write_pin,
         )?)
     }
 
@@ -164,23 +168,16 @@ impl Installation {
         self.programs.directory().join(PIN_FILE)
     }
 
-    fn format_pin_prefix(&self, record: Option<&(UpgradeRecord, bool)>) -> String {
-        let number = record.map_or(0, |(record, _)| record.certificate.statement.number);
-        format!("{} {number} ", self.epoch)
-    }
-
-    /// Returns the program that a start must run, unless that is the installed one.
-    pub fn find_selected_program(&self) -> Result<Option<Digest>> {
-        let record = self.read_record()?;
+    /// Returns the program to run after the upgrade `statement`, or before the epoch's first one.
+    /// `None` is the installed program.
+    pub fn select_program(&self, statement: Option<&UpgradeStatement>) -> Result<Option<Digest>> {
         let pin = match fs::read_to_string(self.get_pin_file()) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
             result => result.with_context(|| self.get_pin_file().display().to_string())?,
         };
-        let pinned = (pin.strip_prefix(&self.format_pin_prefix(record.as_ref())))
-            .and_then(|text| programs::parse_digest(text.trim()));
-        let recorded =
-            record.map(|(record, _)| record.certificate.statement.release.program_digest);
-        Ok(pinned.or(recorded))
+        let prefix = format!("{} {} ", self.epoch, statement.map_or(0, |it| it.number));
+        let pinned = (pin.strip_prefix(&prefix)).and_then(|it| programs::parse_digest(it.trim()));
+        Ok(pinned.or(statement.map(|it| it.release.program_digest)))
     }
 
     /// Returns if this process runs the selected program, and otherwise executes that, if
@@ -194,11 +191,14 @@ impl Installation {
         static IS_FIRST_CALL: AtomicBool = AtomicBool::new(true);
         if IS_FIRST_CALL.swap(false, Ordering::Relaxed) && Predecessor::read_environment().is_some()
         {
+            // Linux has named the process after the staged file, which is a digest.
+            _ = fs::write("/proc/self/comm", "vumara");
             return Ok(());
         }
+        let statement = self.read_record()?.map(|it| it.0.certificate.statement);
         let mut missing_digest = None;
-        while let Some(digest) = self.find_selected_program()? {
-            if missing_digest != Some(digest) && compute_running_digest()? == digest {
+        while let Some(digest) = self.select_program(statement.as_ref())? {
+            if compute_running_digest()? == digest {
                 break;
             } else if let Some(program) = self.programs.find_program(digest) {
                 crate::write_last_line(format!(

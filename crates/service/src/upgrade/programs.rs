@@ -5,7 +5,7 @@ use std::fs::{self, File, Permissions};
 use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
@@ -38,8 +38,13 @@ pub fn find_running_program() -> io::Result<PathBuf> {
 
 /// Returns the digest of this process's program.
 pub fn compute_running_digest() -> Result<Digest> {
-    (find_running_program().and_then(|path| compute_digest(&path)))
-        .context("cannot read the running program")
+    static DIGEST: OnceLock<Digest> = OnceLock::new();
+    if let Some(digest) = DIGEST.get() {
+        return Ok(*digest);
+    }
+    let digest = (find_running_program().and_then(|path| compute_digest(&path)))
+        .context("cannot read the running program")?;
+    Ok(*DIGEST.get_or_init(|| digest))
 }
 
 /// The staged programs. Clones share which files have been verified.
