@@ -112,17 +112,12 @@ impl ClusterConfig {
             return Ok(());
         }
         let message = format!(
-            "it has change_count={}, but epoch={} began with {inherited_count}: run `vumara change \
-             sync`, or copy this file from the output of `vumara recover`",
+            "changes.bin has change_count={}, but epoch={} began with {inherited_count}: run `vumara change \
+             sync`, or copy it from the output of `vumara recover`",
             self.number(),
             self.epoch
         );
-        Err(ConfigError::new(
-            &self
-                .path
-                .with_file_name(crate::ClusterDirectory::CHANGES_FILE),
-            message,
-        ))
+        Err(ConfigError::new(&self.path, message))
     }
 
     /// The changes that this configuration reflects, from number 1.
