@@ -86,7 +86,7 @@ def test_connection_subscribes_after_its_first_nonce(mock):
     output = mock.sockets[0].connection._stream.output
     frames = list(iter(lambda: pop_frame(output), None))
     assert frames[0][0] == FrameType.NONCE
-    assert [body for kind, body in frames if kind == FrameType.SUBSCRIBE] == [b"\x01"]
+    assert [body for kind, body in frames if kind == FrameType.SUBSCRIBE] == [b"\x05"]
 
 
 @pytest.mark.parametrize(("height", "expected"), [(9, False), (10, True), (11, True)])
@@ -107,6 +107,37 @@ def test_repetition_is_a_new_input_whose_reply_applies_at_once(train):
     notify_device(train, 13)
     certify_input(train, encode_reply(), height=14)
     assert get_permitted_segments(train) == PATH
+
+
+def send_occupation(mock, replicas, height, segment):
+    body = struct.pack("<QII", height, 4, segment)
+    for replica in replicas:
+        mock.sockets[replica].send_frame(FrameType.OCCUPATION, body)
+
+
+def test_occupation_from_3_replicas_shrinks_the_permission_without_a_request(mock, train):
+    send_occupation(mock, LIARS * 2, FORGED_HEIGHT, 2)
+    send_occupation(mock, CORRECT_REPLICAS, ANSWER_HEIGHT, 2)
+    assert get_permitted_segments(train) == PATH
+    send_occupation(mock, CORRECT_REPLICAS, ANSWER_HEIGHT + 1, 4)
+    assert get_permitted_segments(train) == [0, 2]
+    assert get_permitted_segments(train, (2, 4)) == [2, 4, 6]
+    assert train.poll_transmission() is None
+
+
+@pytest.mark.parametrize(("reply_height", "expected"), [(11, [0, 2]), (12, PATH)])
+def test_occupation_outlasts_only_an_earlier_reply(mock, train, reply_height, expected):
+    train.send_move(PATH)
+    send_occupation(mock, CORRECT_REPLICAS, 12, 4)
+    certify_input(train, encode_reply(), height=reply_height)
+    assert get_permitted_segments(train) == expected
+
+
+def test_occupations_beyond_the_limit_of_8_cause_a_repetition(mock, train):
+    for index in range(9):
+        assert train.poll_transmission() is None
+        send_occupation(mock, CORRECT_REPLICAS, 11, 2 * index)
+    assert train.poll_transmission() is not None
 
 
 def test_2_flooding_liars_cause_only_one_repetition_per_correct_notification(mock, train):

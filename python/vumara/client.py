@@ -25,7 +25,7 @@ from .sensor import Sensor
 from .statements import follow_statement
 from .train import Train
 from .voter import QUORUM_SIZE
-from .wire import FrameType, Input, InputKind, parse_notification
+from .wire import FrameType, Input, InputKind, parse_notification, parse_occupations
 
 MAX_POLL_TIMEOUT_S = 0.02
 # Fewer timeouts in a row delay no unchanged report, since a delay makes shorter waits time out.
@@ -387,6 +387,12 @@ class Client:
                     self._devices[device_id].handle_notification(
                         connection.replica, height, is_urgent
                     )
+        elif frame_type == FrameType.OCCUPATION:
+            height, entries = parse_occupations(body)
+            if self._admit_vote(connection):
+                for device_id, segment in entries:
+                    if holder := self._devices.get(device_id):
+                        holder.handle_occupation(connection.replica, height, segment)
         else:
             addressee = self._devices.get(int.from_bytes(body[:4], "little"))
             if addressee and self._admit_vote(connection):

@@ -252,6 +252,11 @@ class Device(ABC):
         if is_urgent:
             self._urgently_notified.add_vote(replica, height)
 
+    def handle_occupation(  # noqa: B027 - only a train holds blocks
+        self, replica: int, height: int, segment: int
+    ) -> None:
+        """Count the statement of `replica` that `segment` became occupied at `height`."""
+
     def discard_votes(self, replica: int) -> None:
         """Forget the votes of `replica`, which must get the inputs again to repeat them."""
         self._notified.discard_votes(replica)

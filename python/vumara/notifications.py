@@ -1,11 +1,15 @@
 """Counts the notifications of one device. This module performs no I/O."""
 
+from collections import Counter
+
 from .config import REPLICA_COUNT
 from .voter import QUORUM_SIZE
 
 REPETITION_INTERVAL_MS = 100
 MAX_REPETITION_BURST = 8
 """So many repetitions may follow each other at once, and then one per interval."""
+MAX_OCCUPATIONS_PER_REPLICA = 8
+"""The occupations that one replica can state between two requests of a train."""
 
 
 class NotifiedHeight:
@@ -24,6 +28,34 @@ class NotifiedHeight:
     def discard_votes(self, replica: int) -> None:
         """Forget the notifications of `replica`. `height` stays, like a certificate."""
         self._heights[replica] = 0
+
+
+class OccupationVotes:
+    """The held segments that replicas have stated to be occupied since the newest request."""
+
+    def __init__(self) -> None:
+        self._heights: list[dict[int, int]] = [{} for _ in range(REPLICA_COUNT)]
+
+    def add_vote(self, replica: int, height: int, segment: int) -> bool:
+        """Count a statement, and return false if it exceeds the limit of `replica`."""
+        has_room = len(self._heights[replica]) < MAX_OCCUPATIONS_PER_REPLICA
+        if has_room:
+            self._heights[replica][segment] = height
+        return has_room
+
+    def list_segments(self, reply_height: int) -> list[int]:
+        """Return the segments that 3 replicas have stated for heights above `reply_height`."""
+        vote_counts = Counter(
+            segment
+            for heights in self._heights
+            for segment, height in heights.items()
+            if height > reply_height
+        )
+        return [segment for segment, count in vote_counts.items() if count >= QUORUM_SIZE]
+
+    def discard_votes(self, replica: int) -> None:
+        """Forget the statements of `replica`."""
+        self._heights[replica].clear()
 
 
 class RepetitionLimit:

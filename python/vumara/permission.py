@@ -158,6 +158,19 @@ class Permission:
             blocks.append(_restrict_block(block, reply.authority[index], is_unconfirmed))
         self._blocks = tuple(blocks)
 
+    def mark_occupied(self, segment: int) -> None:
+        """Adopt the statement of 3 replicas that `segment` has become occupied since the reply."""
+        self._blocks = tuple(
+            replace(
+                block,
+                state=replace(block.state, detection=Detection.OCCUPIED),
+                is_admitted=block.is_admitted and block.state.is_on_sight,
+            )
+            if block.link == segment // 2 and block.state.detection is Detection.CLEAR
+            else block
+            for block in self._blocks
+        )
+
     def apply_description(self, reply: TrainReply) -> bool:
         """Adopt the reply to an open, which adds no block.
 

@@ -8,6 +8,7 @@ from .config import Cluster, DeviceKeys
 from .device import Device, DeviceContext, PendingInput
 from .errors import EncodingError
 from .movement import Accepted, HeldBlock, Move, Register, Request, TrainReply
+from .notifications import OccupationVotes
 from .permission import Lease, Permission
 from .wire import Answer, InputKind
 
@@ -31,6 +32,9 @@ class BaseTrain(Device):
         self._lease = Lease()
         # The height of the newest answer to that request, if it was accepted.
         self._answer_height: int | None = None
+        # The height of the newest certified reply, also to a refused or superseded request.
+        self._reply_height = 0
+        self._occupations = OccupationVotes()
 
     @property
     def is_waiting(self) -> bool:
@@ -53,6 +57,22 @@ class BaseTrain(Device):
         """
         super().follow_cluster(cluster)
         self._limit_lifetime(cluster.permission_lifetime_ms)
+
+    def handle_occupation(self, replica: int, height: int, segment: int) -> None:
+        """Count the statement of `replica`. Beyond its limit, it counts as a notification."""
+        if self._occupations.add_vote(replica, height, segment):
+            self._apply_occupations()
+        else:
+            self.handle_notification(replica, height, is_urgent=True)
+
+    def discard_votes(self, replica: int) -> None:
+        """Forget the votes of `replica`, also those about occupations."""
+        super().discard_votes(replica)
+        self._occupations.discard_votes(replica)
+
+    def _apply_occupations(self) -> None:
+        for segment in self._occupations.list_segments(self._reply_height):
+            self.permission.mark_occupied(segment)
 
     def _send_request(self, request: Request) -> None:
         payload = encode_value(Request, request)
@@ -88,6 +108,8 @@ class BaseTrain(Device):
         super()._send_deferred()
 
     def _prepare_header(self, now_ms: int) -> tuple[int, int]:
+        # The reply to this request covers all that correct replicas have stated so far.
+        self._occupations = OccupationVotes()
         return ACCEPTS_UNCONFIRMED, self._heights.find_oldest_height(now_ms)
 
     def _limit_lifetime(self, lifetime_ms: int) -> None:
@@ -98,11 +120,12 @@ class BaseTrain(Device):
         self._limit_lifetime(0)
 
     def _handle_superseded_answer(self, answered: PendingInput, answer: Answer) -> None:
+        self._reply_height = answer.height
         self.permission.apply_restrictions(decode_value(TrainReply, answer.decision))
 
     def _handle_answer(self, answered: PendingInput, answer: Answer) -> None:
         reply: TrainReply = decode_value(TrainReply, answer.decision)
-        self.reply = reply
+        self.reply, self._reply_height = reply, answer.height
         if answered.input.kind is InputKind.OPEN:
             if not self.permission.apply_description(reply):
                 self._limit_lifetime(0)
@@ -110,6 +133,7 @@ class BaseTrain(Device):
         if isinstance(reply.outcome, Accepted) or self._answer_height is not None:
             self._answer_height = answer.height
         self.permission.apply_reply(reply, self._lease, self._clock())
+        self._apply_occupations()
 
 
 class Train(BaseTrain):

@@ -24,10 +24,13 @@ PROOF_HEADER = struct.Struct("<B64sI")
 NONCE = struct.Struct("<IH?8s")
 SEAL = struct.Struct("<8sI16s")
 NOTIFICATION_HEADER = struct.Struct("<QB")
+OCCUPATION_HEADER = struct.Struct("<Q")
+OCCUPATION = struct.Struct("<II")
 RECEIPT_REQUEST = struct.Struct("<q")
 RECEIPT = struct.Struct("<qHB")
 MAX_NOTIFIED_DEVICE_COUNT = 1_024
 SUBSCRIBES_TO_NOTIFICATIONS = 1
+SUBSCRIBES_TO_OCCUPATIONS = 4
 
 
 class FrameType(IntEnum):
@@ -48,6 +51,7 @@ class FrameType(IntEnum):
     NOTIFICATION = 17
     RECEIPT_REQUEST = 18
     RECEIPT = 19
+    OCCUPATION = 21
     LINK_REQUEST = 32
     LINK = 33
     RECOVERY_REQUEST = 34
@@ -78,7 +82,9 @@ def encode_frame(frame_type: FrameType, body: bytes = b"") -> bytes:
     return struct.pack("<HB", len(body) + 1, frame_type) + body
 
 
-SUBSCRIBE_FRAME = encode_frame(FrameType.SUBSCRIBE, bytes([SUBSCRIBES_TO_NOTIFICATIONS]))
+SUBSCRIBE_FRAME = encode_frame(
+    FrameType.SUBSCRIBE, bytes([SUBSCRIBES_TO_NOTIFICATIONS | SUBSCRIBES_TO_OCCUPATIONS])
+)
 
 
 def pop_frame(buffer: bytearray) -> tuple[int, bytes] | None:
@@ -218,6 +224,15 @@ def parse_notification(body: bytes) -> tuple[int, bool, tuple[int, ...]]:
         raise EncodingError(f"Notification has is_urgent={is_urgent}, expected 0 or 1")
     devices = struct.unpack_from(f"<{device_count}I", body, NOTIFICATION_HEADER.size)
     return height, bool(is_urgent), devices
+
+
+def parse_occupations(body: bytes) -> tuple[int, list[tuple[int, int]]]:
+    """Return the height of an Occupation frame, and its pairs of a device and a segment."""
+    entry_count, remainder = divmod(len(body) - OCCUPATION_HEADER.size, OCCUPATION.size)
+    if remainder or not 1 <= entry_count <= MAX_NOTIFIED_DEVICE_COUNT:
+        raise EncodingError(f"Occupation has an invalid size of {len(body)} bytes")
+    (height,) = OCCUPATION_HEADER.unpack_from(body)
+    return height, list(OCCUPATION.iter_unpack(body[OCCUPATION_HEADER.size :]))
 
 
 def parse_receipt(body: bytes) -> tuple[int, int, int]:
