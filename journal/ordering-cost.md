@@ -67,7 +67,7 @@ At 32x, `b7aab04` took 40% more processor time per input than the leader-based `
 
 ## Each change by itself
 
-`cargo test --release -p vumara-consensus cost_tests -- --ignored --nocapture` has 2 million devices and ticks of 9,600 inputs, an eighth of them requests. These are
+A test that `examples/ordering_cost.rs` has since replaced had 2 million devices and ticks of 9,600 inputs, an eighth of them requests. These are
 ns of processor time per input, in 3 alternating runs at a load average near 90. The first two changes touch separate columns.
 
 | Version | Pool | Ledger |

@@ -6,8 +6,6 @@
 pub mod agreement;
 mod clocks;
 mod confirmation;
-#[cfg(test)]
-mod cost_tests;
 mod elapsed_clock;
 mod finality;
 mod first_batch_budget;
