@@ -32,6 +32,15 @@ At the default speed of 5, a run at 28x on a busy machine answered 11.7x, and a 
 
 **No shedding layer was deleted.** Setting reports aside is the throttle's trigger, and the only bound for devices that ignore receipts. The device thread's shedding bounds memory while ordering is blocked.
 
+### A deep overload switched the throttle off
+
+After 30 s at 3 times the capacity, half of the simulated seeds waited 2.2 s for more than 4 s. The recovery was not at fault. A trace of one replica showed a share of 255 during the
+whole overload, with a queue of 7 s. The throttle needed the saturation, which ends when a tick waits 1 s, and it needed a shed report, which a full window does not produce. Authenticating
+the unthrottled load then kept the ticks that slow. Now a stale backlog starts the throttle, and a backlog of 1 s sustains it. In that run the queue is 130 to 280 ms from the fifth second on, and the
+test's 3 seeds pass.
+
+Gateways that ignore receipts still take 4.5 s to recover in their test. Every sensor has then lost a report, so none of the backlog may be shed, and it drains only at the spare capacity.
+
 ## Why throughput fell, and what fixed it
 
 Counters in one replica, printed every second, found in minutes what profiles had not: listings, final inputs, exclusions and each queue's delay.

@@ -145,8 +145,10 @@ impl Lister {
         let input_count = inputs.get_input_count().unwrap_or(0) as u64;
         (self.saturation).record_set(interval, input_count, has_backlog);
         self.throttle.record_set(interval, self.pool.admitted_count);
-        self.throttle.is_active = self.saturation.is_saturated()
-            && (self.throttle.is_active || self.pool.find_oldest_shed_time().is_some());
+        // A tick that waits 1 s ends the saturation, and a full window sheds nothing.
+        let is_stale = self.stale_at == Some(now) || self.pool.find_oldest_shed_time().is_some();
+        self.throttle.is_active = (self.throttle.is_active || is_stale)
+            && (self.saturation.is_saturated() || self.backlog_duration >= SECOND);
         let shed_count = std::mem::take(&mut self.pool.shed_count);
         self.shed_count += if self.is_overloaded() { shed_count } else { 0 };
         inputs

@@ -191,9 +191,8 @@ fn load_near_the_capacity_keeps_the_deadline_after_an_overload() {
     }
 }
 
-/// Seeds 4, 5, 6 and 8 of the first 8 wait for 2.2 s. Processes have waited for 4 s at twice the capacity.
+/// Ticks of over 1 s end the saturation, and the sensors must stay throttled.
 #[test]
-#[should_panic(expected = "the overload persists for over 4 s")]
 fn load_keeps_the_deadline_after_an_overload_of_30_s() {
     for seed in 4..7 {
         check_recovery_near_capacity(seed, 3, 30_000, None);
