@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -28,6 +28,8 @@ use mio::Waker;
 /// While no batch is final, resent inputs still get their stored answers this soon.
 const ARRIVAL_INTERVAL: Duration = Duration::from_millis(10);
 const SHUTDOWN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Answering a batch of this size takes about 0.5 ms, which is worth waking the relay thread.
+const MIN_DEFERRED_INPUT_COUNT: u32 = 4_096;
 
 pub(crate) struct ExecutionThread {
     pub clock: Clock,
@@ -50,20 +52,21 @@ impl ExecutionThread {
     pub fn run(self, before_execution: impl FnMut(&Batch), shutdown: &Shutdown) -> Result<()> {
         let shared = &Mutex::new(self);
         thread::scope(|scope| {
-            let (stop_sender, stop) = mpsc::channel::<()>();
+            let (relay_waker, wake_ups) = mpsc::sync_channel::<()>(1);
             let guard = shared.lock();
             let builder = thread::Builder::new().name("relay".into());
             let relay = builder.spawn_scoped(scope, move || {
-                while stop.recv_timeout(ARRIVAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                let mut arrivals = Vec::new();
+                while wake_ups.recv_timeout(ARRIVAL_INTERVAL) != Err(RecvTimeoutError::Disconnected)
+                {
                     if let Some(mut guard) = shared.try_lock() {
-                        guard.serve_relay()?;
+                        guard.serve_relay(&mut arrivals)?;
                     }
                 }
                 anyhow::Ok(())
             })?;
             let is_stopped = || shutdown.is_requested() || relay.is_finished();
-            let result = Self::run_commands(guard, before_execution, is_stopped);
-            drop(stop_sender);
+            let result = Self::run_commands(guard, before_execution, relay_waker, is_stopped);
             result.and(
                 relay
                     .join()
@@ -75,25 +78,22 @@ impl ExecutionThread {
     fn run_commands(
         mut guard: MutexGuard<'_, Self>,
         mut before_execution: impl FnMut(&Batch),
+        relay_waker: SyncSender<()>,
         is_stopped: impl Fn() -> bool,
     ) -> Result<()> {
         let (mut arrivals, mut queue) = (Vec::new(), VecDeque::new());
+        let has_several_cores = thread::available_parallelism().is_ok_and(|count| count.get() > 1);
+        // Whether the relay thread is to answer the last batch while the next one executes.
+        let mut is_answer_deferred = false;
         while !is_stopped() {
             guard.status.record_iteration(MonitoredThread::Execution);
-            let executor_deadline = guard.executor.next_deadline().unwrap_or(u64::MAX);
-            let deadline =
-                (guard.clock).limit_deadline(Instant::now() + ARRIVAL_INTERVAL, executor_deadline);
-            if queue.is_empty() {
-                let timeout = deadline.saturating_duration_since(Instant::now());
-                match guard.commands.recv_timeout(timeout) {
-                    Ok(command) => queue.push_back(command),
-                    Err(RecvTimeoutError::Timeout) => {}
-                    Err(RecvTimeoutError::Disconnected) => break,
+            if !is_answer_deferred {
+                if !guard.receive_commands(&mut queue) {
+                    break;
                 }
+                guard.take_arrivals(&mut arrivals);
+                guard.take_relay_commands()?;
             }
-            (guard.commands.try_iter()).for_each(|command| command.append_to(&mut queue));
-            guard.take_arrivals(&mut arrivals);
-            guard.take_relay_commands()?;
             match queue.pop_front() {
                 Some(ExecutionCommand::Execute {
                     batch,
@@ -103,13 +103,34 @@ impl ExecutionThread {
                     guard.executor.set_flow_status(flow_status);
                     let job = guard.executor.begin_batch(batch.clone(), is_checkpoint);
                     let (start, finished) = MutexGuard::unlocked(&mut guard, || {
+                        if is_answer_deferred {
+                            // A wake-up that is still pending serves as well.
+                            let _ = relay_waker.try_send(());
+                        }
                         before_execution(&batch);
                         (Instant::now(), job.map(BatchJob::run))
                     });
-                    finished
-                        .into_iter()
-                        .for_each(|job| guard.executor.finish_batch(job));
-                    guard.deliver_output()?;
+                    (guard.commands.try_iter()).for_each(|command| command.append_to(&mut queue));
+                    // The relay thread did not run in time, so the batch's inputs have no routes yet.
+                    let is_relay_late = guard.executor.has_unanswered_batch();
+                    if is_relay_late {
+                        guard.take_arrivals(&mut arrivals);
+                    }
+                    is_answer_deferred = has_several_cores
+                        && !is_relay_late
+                        && batch.inputs().input_count >= MIN_DEFERRED_INPUT_COUNT
+                        && matches!(queue.front(), Some(ExecutionCommand::Execute { .. }));
+                    let now = guard.clock.read_micros();
+                    match finished {
+                        Some(job) if is_answer_deferred => {
+                            guard.executor.finish_batch_without_answers(now, job)
+                        }
+                        Some(job) => guard.executor.finish_batch(job),
+                        None => is_answer_deferred = false,
+                    }
+                    if !is_answer_deferred {
+                        guard.deliver_output()?;
+                    }
                     (guard.metrics.execution_seconds).observe(start.elapsed().as_secs_f64());
                     continue;
                 }
@@ -126,10 +147,32 @@ impl ExecutionThread {
         Ok(())
     }
 
-    fn serve_relay(&mut self) -> Result<()> {
+    /// Adds the new commands to `queue`. If that is empty, waits for one until the next deadline.
+    /// Returns false if ordering has ended.
+    fn receive_commands(&mut self, queue: &mut VecDeque<ExecutionCommand>) -> bool {
+        if queue.is_empty() {
+            let executor_deadline = self.executor.next_deadline().unwrap_or(u64::MAX);
+            let deadline =
+                (self.clock).limit_deadline(Instant::now() + ARRIVAL_INTERVAL, executor_deadline);
+            let timeout = deadline.saturating_duration_since(Instant::now());
+            match self.commands.recv_timeout(timeout) {
+                Err(RecvTimeoutError::Disconnected) => return false,
+                result => queue.extend(result.ok()),
+            }
+        }
+        (self.commands.try_iter()).for_each(|command| command.append_to(queue));
+        true
+    }
+
+    /// Does the work that needs no state, while a batch executes.
+    fn serve_relay(&mut self, arrivals: &mut Vec<Arrival>) -> Result<()> {
+        let has_answers = self.executor.has_unanswered_batch();
+        if has_answers {
+            self.deliver_output()?;
+        }
         self.take_relay_commands()?;
-        if self.executor.is_lagging() {
-            self.take_arrivals(&mut Vec::new());
+        if has_answers || self.executor.is_lagging() {
+            self.take_arrivals(arrivals);
             self.deliver_output()?;
         }
         Ok(())

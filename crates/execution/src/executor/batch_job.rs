@@ -1,11 +1,10 @@
 //! Executes a batch apart from the executor, which relays results meanwhile.
 
 use super::Executor;
-use super::replies::build_tree;
 use crate::{CheckpointJob, ExecutedBatch, ExecutionError, StateMachine};
 use std::sync::Arc;
-use vumara_consensus::ExecutionEvent;
-use vumara_protocol::Batch;
+use vumara_consensus::{ExecutionEvent, Micros};
+use vumara_protocol::{AnswerTree, Batch};
 
 /// A batch, and the state that an [`Executor`] has lent for it.
 pub struct BatchJob {
@@ -51,19 +50,55 @@ impl Executor {
 
     /// Takes the state back, and answers the batch and what has waited for the state.
     pub fn finish_batch(&mut self, job: FinishedJob) {
+        self.take_state(job);
+        self.answer_executed_batch();
+        self.answer_unchecked_devices();
+    }
+
+    /// Like [`Self::finish_batch`], but leaves the batch's answers to the next [`Self::poll`]. That
+    /// may follow the next [`Self::begin_batch`], so that another thread answers during its job.
+    pub fn finish_batch_without_answers(&mut self, now: Micros, job: FinishedJob) {
+        self.take_state(job);
+        self.answer_unchecked_devices();
+        if let Some(state) = &mut self.state {
+            self.notifier.select_notifications(now, state);
+            self.responder.add_deferred_requests(now, state);
+        }
+    }
+
+    /// Returns whether no [`Self::poll`] has followed [`Self::finish_batch_without_answers`].
+    pub fn has_unanswered_batch(&self) -> bool {
+        self.unanswered_batch.is_some()
+    }
+
+    fn take_state(&mut self, job: FinishedJob) {
+        self.answer_executed_batch();
         (self.state, self.is_executing) = (Some(job.state), false);
-        let unchecked_devices = std::mem::take(&mut self.unchecked_devices);
         let Ok((executed, checkpoint_job)) = job.result else {
             return self.check_failure();
         };
         self.output.checkpoint_jobs.extend(checkpoint_job);
         self.follow_state();
+        self.unanswered_batch = Some(executed);
+    }
+
+    fn answer_unchecked_devices(&mut self) {
+        let devices = std::mem::take(&mut self.unchecked_devices);
+        self.answer_routes_of(devices.into_iter());
+    }
+
+    /// Reports and answers the last finished batch, unless that is done. It needs no state.
+    pub(super) fn answer_executed_batch(&mut self) {
+        let Some(mut executed) = self.unanswered_batch.take() else {
+            return;
+        };
         let answered_count = executed.sensor_verdicts.len() + executed.answers.len();
         self.statistics.batch_count += 1;
         self.statistics.input_count += executed.inputs.len() as u64;
         self.statistics.ignored_input_count += (executed.inputs.len() - answered_count) as u64;
 
-        let tree = build_tree(&executed.answers);
+        executed.compute_leaves();
+        let tree = AnswerTree::new(std::mem::take(&mut executed.leaves));
         let root_prefix = (tree.as_ref()).and_then(|tree| tree.root().0.first_chunk().copied());
         self.output.events.push(ExecutionEvent::Executed {
             batch: executed.batch,
@@ -74,7 +109,6 @@ impl Executor {
             self.responder.record_batch(&executed);
             let outboxes = &mut self.output.outboxes;
             (self.replies).answer_batch(executed, tree, &self.table, &mut self.routes, outboxes);
-            self.answer_routes_of(unchecked_devices.into_iter());
         }
     }
 }

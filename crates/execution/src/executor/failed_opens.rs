@@ -21,6 +21,8 @@ impl FailedOpens {
         if executed.batch.view.is_multiple_of(PERIOD_TICKS) {
             *self = Self::default();
             return;
+        } else if !executed.has_opens {
+            return;
         }
         for (input, answer) in executed.iter_answers() {
             self.record_result(input.header, || {

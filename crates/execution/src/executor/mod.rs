@@ -19,7 +19,7 @@ pub use routes::MAX_ROUTES_PER_DEVICE;
 use crate::state::get_roster;
 use crate::state::session::Session;
 use crate::state::table::DeviceTable;
-use crate::{Arrival, CheckpointJob, Implementation, Outbox, StateMachine};
+use crate::{Arrival, CheckpointJob, ExecutedBatch, Implementation, Outbox, StateMachine};
 use failed_opens::FailedOpens;
 use notifier::Notifier;
 use relay::{Requester, Responder};
@@ -30,7 +30,7 @@ use std::sync::Arc;
 use vumara_authority::Configuration;
 use vumara_change::Chain;
 use vumara_consensus::{ExecutionCommand, ExecutionEvent, FlowStatus, Micros};
-use vumara_protocol::{Answer, DeviceId, Identity, SnapshotImage};
+use vumara_protocol::{Answer, DeviceId, Identity, InputKind, SnapshotImage};
 
 /// Work for the driver, which drains every field.
 #[derive(Debug, Default)]
@@ -80,6 +80,8 @@ pub struct Executor {
     is_executing: bool,
     /// The devices whose inputs arrived during the job, and may have a stored answer.
     unchecked_devices: BTreeSet<DeviceId>,
+    /// See [`Self::finish_batch_without_answers`].
+    unanswered_batch: Option<ExecutedBatch>,
     is_reply_enabled: bool,
     routes: Routes,
     failed_opens: FailedOpens,
@@ -121,6 +123,7 @@ impl Executor {
             state: None,
             is_executing: false,
             unchecked_devices: BTreeSet::new(),
+            unanswered_batch: None,
             is_reply_enabled: false,
             chain: Chain::new(identity.cluster.clone()),
             retirement_tick: None,
@@ -156,7 +159,14 @@ impl Executor {
             let Some(state) = state else {
                 let is_resent = self.routes.add_route(arrival);
                 if self.is_executing && self.is_reply_enabled {
-                    self.unchecked_devices.insert(arrival.header.device);
+                    // The job may be writing the session. It then holds no input that needs a stored
+                    // answer, since the job's own inputs are answered on their routes.
+                    let session = self.table.load_session(arrival.header.device);
+                    if arrival.header.kind == InputKind::Open
+                        || session.is_last_input(&arrival.header)
+                    {
+                        self.unchecked_devices.insert(arrival.header.device);
+                    }
                     self.requester.record_arrival(arrival, is_resent);
                 }
                 continue;
@@ -185,6 +195,7 @@ impl Executor {
 
     /// Performs `command`. Its results are in the next [`Self::poll`].
     pub fn handle_command(&mut self, command: ExecutionCommand) {
+        self.answer_executed_batch();
         self.check_failure();
         match command {
             ExecutionCommand::Restore(image) => self.restore_state(&image),
@@ -209,13 +220,15 @@ impl Executor {
 
     /// Adds the stored answers and notifications that are due, and returns everything not yet drained.
     pub fn poll(&mut self, now: Micros) -> &mut Output {
+        self.answer_executed_batch();
         self.check_failure();
         self.poll_relay(now);
         self.replies.sign_resends(now, &mut self.output.outboxes);
-        let outboxes = self.is_replying().then_some(&mut self.output.outboxes[..]);
         if let Some(state) = &mut self.state {
-            (self.notifier).send_notifications(now, state, &self.routes, outboxes);
+            self.notifier.select_notifications(now, state);
         }
+        let outboxes = self.is_replying().then_some(&mut self.output.outboxes[..]);
+        self.notifier.send_notifications(&self.routes, outboxes);
         &mut self.output
     }
 

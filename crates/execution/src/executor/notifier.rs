@@ -8,12 +8,21 @@ use crate::{Outbox, StateMachine};
 use std::cmp::Reverse;
 use vumara_authority::TrainId;
 use vumara_consensus::Micros;
-use vumara_protocol::DeviceClass;
-use vumara_protocol::prefetch::PREFETCH_DISTANCE;
+use vumara_protocol::prefetch::iter_prefetched;
+use vumara_protocol::{DeviceClass, DeviceId};
+
+/// An [`OutgoingNotification`] without its connection.
+struct SelectedNotification {
+    device: DeviceId,
+    height: u64,
+    is_urgent: bool,
+    occupied_segment: Option<u32>,
+}
 
 #[derive(Default)]
 pub(super) struct Notifier {
     pacer: Pacer,
+    selected: Vec<SelectedNotification>,
     pub(super) deferred_count: u64,
 }
 
@@ -27,57 +36,35 @@ impl Notifier {
         self.pacer.next_deadline()
     }
 
-    /// Adds the new and the deferred notifications that are due to `outboxes`, or discards them all.
-    pub(super) fn send_notifications(
-        &mut self,
-        now: Micros,
-        state: &mut StateMachine,
-        routes: &Routes,
-        outboxes: Option<&mut [Outbox]>,
-    ) {
+    /// Selects the new and the deferred notifications that are due, for [`Self::send_notifications`].
+    pub(super) fn select_notifications(&mut self, now: Micros, state: &mut StateMachine) {
         let (roster, height) = (state.chain().current().roster, state.last_batch().height);
         let Some(watcher) = state.watcher_mut() else {
             return;
         };
         self.pacer.grow_to(roster.device_count());
-        let get_device = |train: TrainId| roster.get_device_id(DeviceClass::Train(train.0));
-        let mut occupations = Vec::new();
+        let mut select = |device, is_urgent, occupied_segment| {
+            self.selected.push(SelectedNotification {
+                device,
+                height,
+                is_urgent,
+                occupied_segment,
+            })
+        };
         for occupation in watcher.watches.take_occupations() {
-            if let Some(device) = get_device(occupation.train) {
-                routes.prefetch_listener(device);
+            if let Some(device) = roster.get_device_id(DeviceClass::Train(occupation.train.0)) {
                 match self.pacer.try_take_token(now, device, Priority::Urgent) {
-                    Ok(()) => occupations.push((device, occupation.segment)),
+                    Ok(()) => select(device, true, Some(occupation.segment.0)),
                     Err(_) => (watcher.watches).outdate_train(occupation.train, Priority::Urgent),
                 }
             }
         }
         let mut devices = watcher.take_outdated_devices(&roster);
         devices.extend(std::iter::from_fn(|| self.pacer.pop_due(now)));
-        let Some(outboxes) = outboxes else {
-            return;
-        };
-        let mut notify_listeners = |device, is_urgent, occupied_segment| {
-            for connection in routes.iter_listeners(device) {
-                let outbox = &mut outboxes[connection.thread_index()];
-                outbox.notifications.push(OutgoingNotification {
-                    connection,
-                    height,
-                    is_urgent,
-                    occupied_segment,
-                    device,
-                });
-            }
-        };
-        for (device, segment) in occupations {
-            notify_listeners(device, true, Some(segment.0));
-        }
+        (devices.iter()).for_each(|&(device, _)| self.pacer.prefetch_bucket(device));
         devices.sort_unstable_by_key(|&(device, priority)| (device, Reverse(priority)));
         devices.dedup_by_key(|(device, _)| *device);
-        for (index, &(device, priority)) in devices.iter().enumerate() {
-            if let Some(&(later_device, _)) = devices.get(index + PREFETCH_DISTANCE) {
-                routes.prefetch_listener(later_device);
-                self.pacer.prefetch_bucket(later_device);
-            }
+        for (device, priority) in devices {
             let train = match roster.classify_device(device) {
                 Some(DeviceClass::Train(train)) => Some(TrainId(train)),
                 _ => None,
@@ -91,8 +78,32 @@ impl Notifier {
                 continue;
             }
             train.inspect(|&train| watcher.watches.mark_notified(train));
-            let is_urgent = priority != Priority::Refresh || train.is_some();
-            notify_listeners(device, is_urgent, None);
+            select(
+                device,
+                priority != Priority::Refresh || train.is_some(),
+                None,
+            );
         }
+    }
+
+    /// Moves the selected notifications to `outboxes`, or discards them.
+    pub(super) fn send_notifications(&mut self, routes: &Routes, outboxes: Option<&mut [Outbox]>) {
+        if let Some(outboxes) = outboxes {
+            let prefetch =
+                |selected: &SelectedNotification| routes.prefetch_listener(selected.device);
+            for selected in iter_prefetched(self.selected.iter(), prefetch) {
+                for connection in routes.iter_listeners(selected.device) {
+                    let outbox = &mut outboxes[connection.thread_index()];
+                    outbox.notifications.push(OutgoingNotification {
+                        connection,
+                        height: selected.height,
+                        is_urgent: selected.is_urgent,
+                        occupied_segment: selected.occupied_segment,
+                        device: selected.device,
+                    });
+                }
+            }
+        }
+        self.selected.clear();
     }
 }

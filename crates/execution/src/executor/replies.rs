@@ -16,10 +16,6 @@ pub const RESIGN_INTERVAL_US: Micros = 2_000;
 /// The most stored answers under one root. Hashing them takes about 1 ms.
 const MAX_RESIGNED_ANSWERS: usize = 2_048;
 
-pub(super) fn build_tree(answers: &[Arc<Answer>]) -> Option<AnswerTree> {
-    AnswerTree::new(Answer::compute_leaves(answers))
-}
-
 pub(super) struct Replies {
     pub(super) identity: Identity,
     /// Stored answers that wait for a fresh root. A device has at most one per connection.
@@ -152,7 +148,7 @@ impl Replies {
             answers.extend(self.resends.remove(&key));
             self.last_resent = Some(key);
         }
-        if let Some(tree) = build_tree(&answers) {
+        if let Some(tree) = AnswerTree::new(Answer::compute_leaves(&answers)) {
             self.sign_tree(answers, tree, &deliveries, outboxes);
         }
     }

@@ -1,5 +1,6 @@
 //! The replicated state: sessions, last answers and the movement-authority logic.
 
+mod admission;
 mod batch;
 mod checkpoint;
 mod clock;
@@ -8,7 +9,9 @@ mod conversion;
 mod current;
 mod image;
 mod reconfiguration;
+mod recorder;
 mod replay;
+mod requests;
 pub(crate) mod session;
 pub(crate) mod table;
 

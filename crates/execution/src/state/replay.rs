@@ -76,6 +76,8 @@ impl Replay {
             sensor_verdicts: sensor_verdicts.collect(),
             answered_indexes: replayed.answered_indexes,
             answers: replayed.answers,
+            leaves: Vec::new(),
+            has_opens: true,
         })
     }
 

@@ -5,6 +5,7 @@
 //! right after each call of the rules, while the reply is in the cache.
 
 mod commands;
+mod index;
 mod requests;
 mod watches;
 

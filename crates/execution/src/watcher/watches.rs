@@ -1,7 +1,7 @@
 //! What each train's newest reply depends on, indexed by the events that outdate it.
 
+use super::index::WatcherIndex;
 use super::{Context, Priority};
-use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 use vumara_authority::{
@@ -93,7 +93,7 @@ pub(crate) struct Watches {
     /// Per block, the [`StateSet`] that outdates its holder's reply, and above it the one that
     /// outdates those of its watchers. An unchanged report reads only this byte.
     triggers: Vec<u8>,
-    watchers: BTreeSet<(Subject, TrainId)>,
+    watchers: WatcherIndex,
     /// The trains that have become pending, or whose priority has risen.
     pub(super) outdated_trains: Vec<(TrainId, Priority)>,
     /// The held blocks that have changed from `Clear` to `Occupied`.
@@ -214,8 +214,7 @@ impl Watches {
         subjects: RangeInclusive<Subject>,
         priority: Priority,
     ) {
-        let range = (*subjects.start(), TrainId(0))..=(*subjects.end(), TrainId(u32::MAX));
-        for train in Vec::from_iter(self.watchers.range(range).map(|&(_, train)| train)) {
+        for train in self.watchers.list_watchers(subjects) {
             self.outdate_train(train, priority);
         }
     }
@@ -273,10 +272,10 @@ impl Watches {
         subjects.sort_unstable();
         subjects.dedup();
         for &subject in (watch.subjects.iter()).filter(|it| subjects.binary_search(it).is_err()) {
-            self.watchers.remove(&(subject, train));
+            self.watchers.remove_watcher(subject, train);
         }
         for &subject in (subjects.iter()).filter(|it| watch.subjects.binary_search(it).is_err()) {
-            self.watchers.insert((subject, train));
+            self.watchers.insert_watcher(subject, train);
         }
         watch.subjects.clear();
         watch.subjects.append(subjects);

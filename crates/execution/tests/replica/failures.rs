@@ -2,6 +2,7 @@
 
 use crate::driver::{Replica, get_tables};
 use crate::inputs::*;
+use crate::keys::build_line;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use vumara_authority::{
@@ -11,7 +12,7 @@ use vumara_authority::{
 };
 use vumara_consensus::ExecutionEvent;
 use vumara_execution::{Implementation, StateMachine};
-use vumara_protocol::Input;
+use vumara_protocol::{DeviceRoster, Input, get_layout_tag};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Defect {
@@ -168,6 +169,62 @@ fn list_critical_inputs() -> [Input; 4] {
         create_command(DISPATCHERS[0], 1, &Command::ShowBlock { block: BlockId(0) }),
         create_move(TRAINS[0], 2, &[0, 1, 2]),
     ]
+}
+
+/// The monitor checks a batch of this many requests on another thread, if there are several cores.
+#[test]
+fn large_batch_is_answered_unless_one_request_fails() {
+    const TRAIN_COUNT: u32 = 2_000;
+    let roster = DeviceRoster {
+        sensor_count: 2 * TRAIN_COUNT,
+        train_count: TRAIN_COUNT,
+        ..ROSTER
+    };
+    let tag = get_layout_tag(&build_line(roster.sensor_count).digest());
+    let get_device = |train| roster.sensor_count + train;
+    for (defect, expected_reason) in [
+        (Defect::WrongExport, None),
+        (Defect::PanicOnRequest, Some("seeded defect=PanicOnRequest")),
+        (Defect::UnsafeGrant, Some("block=1 was granted to train=0")),
+    ] {
+        let (implementation, is_active) = seed_defect(defect);
+        let mut replica = Replica::start_with(roster, implementation);
+        let opens = (0..roster.device_count()).map(|device| create_open(device, 0, 1).header);
+        replica.execute_batch(opens.map(|header| Input::new(header, &tag)));
+        let states = [SensorState::Occupied, SensorState::Clear];
+        let reports = (0..roster.sensor_count)
+            .map(|block| create_report(block, 1, states[block as usize % 2]));
+        let registrations =
+            (0..TRAIN_COUNT).map(|train| create_registration(get_device(train), 1, 2 * train));
+        replica.execute_batch(reports.chain(registrations));
+        is_active.store(true, Relaxed);
+        let mut inputs = Vec::from_iter(
+            (0..TRAIN_COUNT).map(|it| create_move(get_device(it), 2, &[2 * it, 2 * it + 1])),
+        );
+        let link = replica.connect();
+        (inputs.iter().step_by(37)).for_each(|input| replica.send_input(link, input));
+        inputs.push(create_report(1, 2, SensorState::Occupied));
+        replica.execute_batch(inputs);
+        let replies = replica.read_replies(link);
+        match (expected_reason, replica.events.last()) {
+            (Some(expected), Some(ExecutionEvent::Failed { reason, .. })) => {
+                assert!(reason.contains(expected), "{reason}");
+                assert_eq!(replies, []);
+            }
+            (None, _) => {
+                assert_eq!(replies.len() as u32, TRAIN_COUNT.div_ceil(37));
+                for reply in replies {
+                    let block = 2 * (reply.input.header.device.0 - get_device(0));
+                    let expected = [block, block + 1];
+                    assert_eq!(
+                        reply.list_held_blocks(),
+                        expected[..if block == 0 { 1 } else { 2 }]
+                    );
+                }
+            }
+            (_, event) => panic!("defect={defect:?} event={event:?}"),
+        }
+    }
 }
 
 #[test]

@@ -317,3 +317,26 @@ fn delayed_inputs_leave_the_route_of_a_pending_open() {
     replica.execute_batch([open]);
     assert_eq!(read_heights(&mut replica, link), [5]);
 }
+
+#[test]
+fn batch_is_answered_during_the_next_one_and_a_late_copy_after_it() {
+    let mut replica = Replica::start().populate();
+    let [link, late_link] = [(); 2].map(|()| replica.connect());
+    let [first, second] = [2, 3].map(|sequence| create_move(TRAINS[0], sequence, &[0, 1]));
+    let report = create_report(1, 2, vumara_authority::SensorState::Clear);
+    let list_inputs = |replica: &mut Replica, link| {
+        Vec::from_iter(replica.read_replies(link).into_iter().map(|it| it.input))
+    };
+    replica.send_input(link, &first);
+    let batch = replica.create_batch([first.clone(), report.clone()]);
+    let job = replica.executor.begin_batch(batch, false).unwrap();
+    (replica.executor).finish_batch_without_answers(replica.now, job.run());
+    let batch = replica.create_batch([second.clone()]);
+    let job = replica.executor.begin_batch(batch, false).unwrap();
+    assert_eq!(list_inputs(&mut replica, link), [first]);
+    replica.send_input(link, &second);
+    replica.send_input(late_link, &report);
+    (replica.executor).finish_batch_without_answers(replica.now, job.run());
+    assert_eq!(list_inputs(&mut replica, link), [second]);
+    assert_eq!(list_inputs(&mut replica, late_link), [report]);
+}

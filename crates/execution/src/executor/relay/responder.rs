@@ -34,7 +34,7 @@ impl Responder {
         deferred.extend(inputs.into_iter().take(MAX_REQUEST_COUNT - deferred.len()));
     }
 
-    pub(super) fn add_deferred_requests(&mut self, now: Micros, state: &StateMachine) {
+    pub(in crate::executor) fn add_deferred_requests(&mut self, now: Micros, state: &StateMachine) {
         for (peer, inputs) in ReplicaId::all().zip(std::mem::take(&mut self.deferred)) {
             self.add_request(now, peer, &inputs, state);
         }
