@@ -74,6 +74,8 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [overload](overload.md): what a cluster sheds above its capacity.
 - [slow-execution](slow-execution.md): a correct replica that executes slowly.
 - [input-cost](input-cost.md): what an input costs the device and execution threads.
+- [occupations](occupations.md): why a train needs no request to learn that a held block is occupied.
+- [execution-pipeline](execution-pipeline.md): why a large batch uses three threads, and the other changes that restored the capacity.
 - [notifications](notifications.md): how a replica finds the devices whose answers are outdated.
 - [slow-disks](slow-disks.md) †: disks with few operations per second.
 - [deadline-tail](deadline-tail.md): the simulator's seeds that missed the deadline.

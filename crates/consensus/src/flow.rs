@@ -24,6 +24,8 @@ pub struct FlowStatus {
     pub report_share: u8,
     /// Whether reports have waited to be listed for 150 ms, or some for the whole of the last second.
     pub has_backlog: bool,
+    /// For how long inputs may stay unread in their sockets. Fewer reads save processor time.
+    pub read_interval: Micros,
 }
 
 impl Default for FlowStatus {
@@ -33,6 +35,7 @@ impl Default for FlowStatus {
             delay: 0,
             report_share: u8::MAX,
             has_backlog: false,
+            read_interval: 0,
         }
     }
 }
@@ -46,6 +49,7 @@ impl Lister {
             delay: queue_age.max(shed_age) + get_age(self.window.find_oldest_listing_time()),
             report_share: self.throttle.compute_share(self.pool.count_arrived()),
             has_backlog: queue_age > MIN_BACKLOG_AGE || self.is_overloaded(),
+            read_interval: self.saturation.compute_read_interval(),
         }
     }
 }

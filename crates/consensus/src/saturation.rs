@@ -12,9 +12,11 @@ const SET_SIZE_WEIGHT: u64 = 8;
 const MAX_FILL_PERCENT: u64 = 75;
 /// The interval grows by 1 ms per this many inputs a second in a replica's sets. A tick's fixed cost
 /// then leaves more of a busy processor to the inputs: see `journal/ordering-cost.md`.
-const LISTING_RATE_PER_INTERVAL_MS: u64 = 16_000;
+const LISTING_RATE_PER_INTERVAL_MS: u64 = 10_000;
 /// It leaves room for the interval to follow the latency.
 const MAX_LOAD_INTERVAL: Micros = 24 * MILLISECOND;
+/// Inputs are read later by the part of the load's interval above this, so no load below 4x waits for that.
+const PROMPT_READ_INTERVAL: Micros = 8 * MILLISECOND;
 
 #[derive(Debug)]
 pub(crate) struct Saturation {
@@ -72,6 +74,11 @@ impl Saturation {
         )
     }
 
+    /// Returns the time between two reads of the device sockets that suits the rate of inputs.
+    pub(crate) fn compute_read_interval(&self) -> Micros {
+        (self.compute_load_interval()).saturating_sub(PROMPT_READ_INTERVAL)
+    }
+
     fn limit_by_fill(&self, interval: Micros) -> Micros {
         let max_input_count = self.max_set_inputs * MAX_FILL_PERCENT / 100;
         interval.min(self.mean_interval * max_input_count / self.mean_input_count.max(1))
@@ -117,8 +124,8 @@ mod tests {
     #[test]
     fn load_lengthens_the_interval_as_far_as_the_sets_have_room() {
         for (max_set_inputs, input_count, expected_ms) in [
-            (4_096, 400, 2),
-            (64_000, 3_300, 20),
+            (4_096, 450, 4),
+            (64_000, 2_100, 20),
             (64_000, 9_000, 24),
             (4_096, 3_300, 9),
         ] {

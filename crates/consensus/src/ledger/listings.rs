@@ -148,7 +148,9 @@ impl Listings {
                 prefetch_item(&self.buckets, *later_hash as usize & mask);
             }
             if let Some(later_hash) = hashes.get(index + PREFETCH_DISTANCE / 2) {
-                let number = self.buckets[*later_hash as usize & mask].number;
+                let bucket = self.buckets[*later_hash as usize & mask];
+                // Another input's listing would cost an address translation for nothing.
+                let number = bucket.number * u32::from(bucket.hash == *later_hash);
                 prefetch_item(&self.listings, number.saturating_sub(1) as usize);
             }
             let mut position = *hash as usize & mask;

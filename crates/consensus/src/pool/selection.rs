@@ -147,10 +147,10 @@ impl Pool {
         deferred_count
     }
 
-    /// Leaves each new input with priority to the 5 owners of its first two turns, of which 3 are correct.
-    fn defer_urgent(&mut self, tick: u64) {
+    /// Leaves each new input of `queues` to the 5 owners of its first two turns, of which 3 are correct.
+    fn defer_urgent(&mut self, tick: u64, queues: &[Queue]) {
         let mut deferred = Vec::new();
-        for queue in PRIORITY_QUEUES {
+        for &queue in queues {
             let mut slots = Vec::new();
             self.queues[queue as usize].list_slots(0, usize::MAX, &mut slots);
             slots.retain(|slot| self.get_turn(*slot as usize) == MAX_TURN);
@@ -193,7 +193,9 @@ impl Pool {
         // Around the end of a period, 3 listings must be on one side of it although an owner fails.
         let is_near_period_end = (tick + TICKS_IN_FLIGHT / 2) % PERIOD_TICKS < TICKS_IN_FLIGHT;
         if budget.is_overloaded && !is_near_period_end {
-            self.defer_urgent(tick);
+            self.defer_urgent(tick, &PRIORITY_QUEUES);
+        } else if self.share.is_some() && !is_near_period_end {
+            self.defer_urgent(tick, &[Queue::Urgent, Queue::Request]);
         }
         let candidates = self.list_candidates(fraction, limit);
         let mut slots = self.mark_listed(tick, &candidates, budget.byte_count);

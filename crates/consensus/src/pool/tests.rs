@@ -269,7 +269,7 @@ fn shared_reports_are_listed_by_3_active_owners_then_by_2_more_then_by_all() {
             }
             listing_counts
         };
-        assert_eq!(count_listings(0, 10), [&[3; 420][..], &[7]].concat());
+        assert_eq!(count_listings(0, 10), [&[3; 420][..], &[5]].concat());
         let open_counts = [&[2; 7][..], &[0; 414]].concat();
         assert_eq!(count_listings(9, 19), [0; 421]);
         assert_eq!(count_listings(10, 20), open_counts);

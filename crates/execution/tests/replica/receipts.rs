@@ -38,6 +38,7 @@ fn a_receipt_states_the_delay_and_share_of_ordering() {
             delay,
             report_share: 90,
             has_backlog: true,
+            ..FlowStatus::default()
         });
         assert_eq!(request_receipt(&mut replica, link, true), (expected_ms, 90));
     }

@@ -165,12 +165,12 @@ impl DeviceThread {
                 self.close_expired_connections(now);
             }
             // An input is not used before the next input set, so the thread need not wake for each
-            // packet (journal/server-threads.md). Answers end the pause.
-            if self.ready.is_empty()
-                && !events.is_empty()
-                && self.pause_until(round_start + self.shared.poll_interval)
-            {
-                self.write_deliveries(&mut deliveries, now);
+            // packet (journal/server-threads.md).
+            if self.ready.is_empty() && !events.is_empty() {
+                let read_interval = self.shared.flow.read_status(now).read_interval;
+                let interval =
+                    (self.shared.poll_interval).max(Duration::from_micros(read_interval));
+                self.write_answers_until(round_start + interval, &mut deliveries);
             }
         }
         Ok(())
@@ -201,15 +201,18 @@ impl DeviceThread {
         Ok(())
     }
 
-    /// Returns whether answers are waiting.
-    fn pause_until(&self, deadline: Instant) -> bool {
-        let mut deliveries = self.mailbox.deliveries.lock();
-        if deliveries.answers.is_empty() && Instant::now() < deadline {
-            self.mailbox
-                .has_answers
-                .wait_until(&mut deliveries, deadline);
+    /// Writes answers as they come or fall due, and reads nothing.
+    fn write_answers_until(&mut self, deadline: Instant, deliveries: &mut Deliveries) {
+        while Instant::now() < deadline {
+            let answer_deadline = self.answer_deadline.unwrap_or(Micros::MAX);
+            let wake_time = self.shared.clock.limit_deadline(deadline, answer_deadline);
+            let mut queued = self.mailbox.deliveries.lock();
+            if queued.answers.is_empty() {
+                self.mailbox.has_answers.wait_until(&mut queued, wake_time);
+            }
+            drop(queued);
+            self.write_deliveries(deliveries, self.shared.clock.read_micros());
         }
-        !deliveries.answers.is_empty()
     }
 
     fn write_deliveries(&mut self, deliveries: &mut Deliveries, now: Micros) {
