@@ -1,8 +1,8 @@
 //! Which waiting inputs a set lists, which it leaves to other owners, and which are shed.
 
-use super::entry::{Flag, State, get_period};
+use super::entry::{Entry, Flag, State, get_period};
 use super::share::MAX_TURN;
-use super::{PRIORITY_QUEUES, Pool, Queue};
+use super::{PRIORITY_QUEUES, Pool, Queue, get_slot};
 use crate::Micros;
 use crate::listing_window::{REQUEST_WEIGHT, SetBudget};
 use crate::timing::{PERIOD_TICKS, SHED_DURATION, TICKS_IN_FLIGHT};
@@ -198,18 +198,18 @@ impl Pool {
             self.defer_urgent(tick, &[Queue::Urgent, Queue::Request]);
         }
         let candidates = self.list_candidates(fraction, limit);
-        let mut slots = self.mark_listed(tick, &candidates, budget.byte_count);
+        let mut listed = self.mark_listed(tick, &candidates, budget.byte_count);
         loop {
-            let (inputs, request_count) = self.pack_slots(&slots);
+            let (inputs, request_count) = self.pack_inputs(&listed);
             if inputs.bytes.len() <= budget.byte_count {
-                let weight = slots.len() + deferred_count + request_count * (REQUEST_WEIGHT - 1);
+                let weight = listed.len() + deferred_count + request_count * (REQUEST_WEIGHT - 1);
                 return (inputs, weight);
             }
             // Only packing tells the length of the headers.
-            let kept_count = slots.len() * budget.byte_count / inputs.bytes.len() * 7 / 8;
-            self.visit_slots(&slots.split_off(kept_count), |pool, slot| {
-                pool.set_state(slot, State::Queued)
-            });
+            let kept_count = listed.len() * budget.byte_count / inputs.bytes.len() * 7 / 8;
+            for entry in listed.split_off(kept_count) {
+                self.set_state(get_slot(&entry.header), State::Queued);
+            }
         }
     }
 
@@ -242,44 +242,44 @@ impl Pool {
         slots
     }
 
-    /// Returns the inputs of `slots` in slot order, and how many of them are requests or commands.
-    fn pack_slots(&self, slots: &[u32]) -> (PackedInputs, usize) {
-        let mut slots = slots.to_vec();
-        // There are at most 8 ascending runs, which the stable sort merges in linear time.
-        slots.sort();
-        let inputs = Vec::from_iter(slots.iter().map(|&slot| {
-            let entry = &self.entries[slot as usize % 2][slot as usize / 2];
-            InputRef {
-                header: entry.header,
-                payload: self.payloads.get(entry.payload),
-            }
+    /// Returns the inputs of `entries` in slot order, and how many of them are requests or commands.
+    fn pack_inputs(&self, entries: &[Entry]) -> (PackedInputs, usize) {
+        let mut inputs = Vec::from_iter(entries.iter().map(|entry| InputRef {
+            header: entry.header,
+            payload: self.payloads.get(entry.payload),
         }));
+        // There are at most 8 ascending runs, which the stable sort merges in linear time.
+        inputs.sort_by_key(|input| input.header.slot());
         let is_request = |input: &&InputRef<'_>| input.header.kind >= InputKind::Request;
         let request_count = inputs.iter().filter(is_request).count();
         (PackedInputs::pack(inputs.iter().copied()), request_count)
     }
 
-    /// Returns those of `candidates` whose payloads fit into a set. The others stay queued.
-    fn mark_listed(&mut self, tick: u64, candidates: &[u32], byte_count: usize) -> Vec<u32> {
-        let mut slots = Vec::with_capacity(candidates.len());
+    /// Returns the entries of those of `candidates` whose payloads fit into a set. The others stay
+    /// queued. A large set has more pages than the processor caches translations, so each entry is read once.
+    fn mark_listed(&mut self, tick: u64, candidates: &[u32], byte_count: usize) -> Vec<Entry> {
+        let mut entries = Vec::with_capacity(candidates.len());
         let mut payload_budget =
             (self.limits.max_set_payload_bytes).min(byte_count - byte_count / HEADER_SHARE_DIVISOR);
+        let mut later_slots = candidates.iter().skip(PREFETCH_DISTANCE / 2);
         self.visit_slots(candidates, |pool, slot| {
-            let id = pool.get_entry(slot).payload;
-            pool.payloads.prefetch_payload(id);
-        });
-        for &slot in candidates {
-            let id = self.get_entry(slot as usize).payload;
+            if let Some(&later_slot) = later_slots.next() {
+                let id = pool.get_entry(later_slot as usize).payload;
+                pool.payloads.prefetch_payload(id);
+            }
+            let entry = *pool.get_entry(slot);
             // The limit of a set follows the packed length of recent ones, so it could not grow if
             // this counted the longer unpacked payloads.
-            let length = id.map_or(0, |_| PackedInputs::measure_payload(self.payloads.get(id)));
+            let measure_payload =
+                |_| PackedInputs::measure_payload(pool.payloads.get(entry.payload));
+            let length = entry.payload.map_or(0, measure_payload);
             if let Some(remainder) = payload_budget.checked_sub(length) {
                 payload_budget = remainder;
-                self.set_state(slot as usize, State::Listed);
-                self.get_entry(slot as usize).listed_period = get_period(tick);
-                slots.push(slot);
+                pool.set_state(slot, State::Listed);
+                pool.get_entry(slot).listed_period = get_period(tick);
+                entries.push(entry);
             }
-        }
-        slots
+        });
+        entries
     }
 }

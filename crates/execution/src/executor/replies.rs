@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use vumara_consensus::Micros;
 use vumara_consensus::message::{InputResult, ResultContents};
+use vumara_protocol::prefetch::{iter_prefetched, prefetch_value};
 use vumara_protocol::{Answer, AnswerTree, DeviceId, Identity, SignatureDomain};
 
 /// The shortest time between two signatures on stored answers.
@@ -68,7 +69,10 @@ impl Replies {
             );
         }
         let mut deliveries = Vec::with_capacity(executed.answers.len());
-        let answers = table.iter_prefetched(executed.iter_answers(), |item| item.0.header.device);
+        let answers = iter_prefetched(executed.iter_answers(), |(input, answer)| {
+            table.prefetch_record(input.header.device);
+            prefetch_value(&answer.outcome);
+        });
         for (leaf_index, (input, answer)) in answers.enumerate() {
             routes.resolve_routes(
                 &input.header,
