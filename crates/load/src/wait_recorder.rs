@@ -14,8 +14,8 @@ const COMPACTION_AGE_US: Micros = 500_000;
 /// After an outage each device ends a wait in hundreds of old slots. Recording those at once would stall
 /// the thread, and so delay the devices of the areas that had no outage.
 const MIN_DEFERRED_WAIT_US: Micros = 5_000_000;
-/// Up to 64 MiB.
-const MAX_DEFERRED_COUNT: usize = 1 << 22;
+/// The most devices whose waits are deferred.
+const MAX_DEFERRED_COUNT: usize = 1 << 17;
 
 /// A [`WaitSlot`] with constant-time recording.
 struct DenseSlot {
@@ -86,8 +86,8 @@ pub(crate) struct WaitRecorder {
     /// Inputs that are scheduled outside it count only in the live figures.
     pub(crate) measured_us: Range<Micros>,
     recent_slots: FxHashMap<Micros, DenseSlot>,
-    /// The scheduled and the end time of long waits that were answered, and are in no slot yet.
-    deferred_waits: Vec<(Micros, Micros)>,
+    /// By device: the scheduled times and the end of answered waits that are in no slot yet.
+    deferred_waits: Vec<(Box<[Micros]>, Micros)>,
     log: WaitLog,
     /// The waits that ended since the last [`Self::take_live_waits`].
     live: DenseSlot,
@@ -122,9 +122,23 @@ impl WaitRecorder {
         pending.settled_ticket.0 += count;
         self.pending_count -= count;
         self.answered_count += count;
+        self.record_answered_waits(&pending.scheduled_us[..count as usize], now);
         for scheduled_us in pending.scheduled_us.drain(..count as usize) {
             self.live.record_wait(scheduled_us, now, true);
-            self.record_wait(scheduled_us, now, true);
+        }
+    }
+
+    /// Records one device's waits from the ascending `scheduled_times_us`.
+    #[inline]
+    pub(crate) fn record_answered_waits(&mut self, scheduled_times_us: &[Micros], now: Micros) {
+        if matches!(scheduled_times_us, [first_us, _, ..] if first_us + MIN_DEFERRED_WAIT_US <= now)
+        {
+            self.deferred_waits.push((scheduled_times_us.into(), now));
+            if self.deferred_waits.len() == MAX_DEFERRED_COUNT {
+                self.record_deferred_waits();
+            }
+        } else {
+            (scheduled_times_us.iter()).for_each(|&it| self.record_wait(it, now, true));
         }
     }
 
@@ -136,31 +150,19 @@ impl WaitRecorder {
         ended_us: Micros,
         is_answered: bool,
     ) {
-        if !self.measured_us.contains(&scheduled_us) {
-            return;
+        if self.measured_us.contains(&scheduled_us) {
+            let slot = self
+                .recent_slots
+                .entry(scheduled_us - scheduled_us % SLOT_US)
+                .or_default();
+            slot.record_wait(scheduled_us, ended_us, is_answered);
         }
-        if is_answered && ended_us >= scheduled_us + MIN_DEFERRED_WAIT_US {
-            self.deferred_waits.push((scheduled_us, ended_us));
-            if self.deferred_waits.len() == MAX_DEFERRED_COUNT {
-                self.record_deferred_waits();
-            }
-        } else {
-            (self.get_slot(scheduled_us)).record_wait(scheduled_us, ended_us, is_answered);
-        }
-    }
-
-    #[inline]
-    fn get_slot(&mut self, scheduled_us: Micros) -> &mut DenseSlot {
-        (self
-            .recent_slots
-            .entry(scheduled_us - scheduled_us % SLOT_US))
-        .or_default()
     }
 
     #[cold]
     fn record_deferred_waits(&mut self) {
-        for (scheduled_us, ended_us) in std::mem::take(&mut self.deferred_waits) {
-            (self.get_slot(scheduled_us)).record_wait(scheduled_us, ended_us, true);
+        for (scheduled_times_us, ended_us) in std::mem::take(&mut self.deferred_waits) {
+            (scheduled_times_us.iter()).for_each(|&it| self.record_wait(it, ended_us, true));
         }
     }
 

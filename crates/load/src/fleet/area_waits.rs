@@ -121,8 +121,10 @@ impl AreaWaits {
         scheduled_times_us: &[Micros],
         is_answered: bool,
     ) {
-        for &scheduled_us in scheduled_times_us {
-            (self.recorders.areas[area.index()].waits).record_wait(scheduled_us, now, is_answered);
+        let waits = &mut self.recorders.areas[area.index()].waits;
+        match is_answered {
+            true => waits.record_answered_waits(scheduled_times_us, now),
+            false => (scheduled_times_us.iter()).for_each(|&it| waits.record_wait(it, now, false)),
         }
     }
 
