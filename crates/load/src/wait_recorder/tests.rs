@@ -64,3 +64,19 @@ fn merged_percentiles_are_at_most_one_percent_above_the_exact_ones() {
         );
     }
 }
+
+#[test]
+fn waits_that_an_outage_made_long_are_recorded_at_the_end() {
+    let (mut recorder, mut pending) = (WaitRecorder::new(), PendingWaits::default());
+    recorder.measured_us.start = 2_000_000;
+    for period_index in 0..5 {
+        recorder.begin_wait(&mut pending, period_index * 2_000_000);
+    }
+    recorder.end_waits(9_000_000, &mut pending, Ticket(5));
+    assert!(recorder.recent_slots.is_empty());
+    let summary = recorder.into_log().summarize(|_, _| true);
+    assert_eq!(
+        (summary.offered, summary.answered, summary.max_ms),
+        (4, 4, 7_000.0)
+    );
+}
