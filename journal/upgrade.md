@@ -37,6 +37,8 @@ replaced binary win over the record. A review before any code found these proble
   then ran as if it had never upgraded. Now the complete record is synced before the pending one goes.
 - Discarding the log also discards the votes that certify the snapshot. Until the next release had logged its own, a disaster recovery found 4 intact logs and no
   certified state. It now reads the upgrade record, whose certificate proves the exported state.
+- "The audit log just continues" held only for equal state formats. With two real builds, `audit verify` compared its own encoding with the other release's checkpoints, and after
+  going back the dashboard was stale for a whole segment. Verification now converts its state, and a segment with a later snapshot ends at the next checkpoint.
 - Passing the device listener as standard input, which needs no `unsafe`, collides with the control channel of the harness's faulty replicas. Those bind again.
 - `exec` must run on the main thread. The parent-death signal belongs to the thread, so a successor of another thread would outlive its supervisor.
 
@@ -50,4 +52,15 @@ One 32-core machine, 1x direct, four sites, history checked. The second release 
 | One replica down and excused | 602, 542, 603 ms | 1.0 to 1.5 s | 1.9 to 2.0 s |
 
 From the certificate, the record, `exec` and the conversion took 134 to 177 ms, opening the directory 10 to 18 ms, and the links and the first heartbeats 52 to 95 ms.
+
+With two builds that differ in the peer protocol, the log and the state, also at 1x direct on four sites:
+
+| Case | Longest wait of any input |
+|---|---|
+| `scenarios/upgrade.toml`: there and back beside an adaptive liar, 3 runs | 810, 795, 759 ms |
+| Up only, 2 adaptive liars that withhold their votes | 616 ms |
+| Up only, one liar, and another replica loses power every second | 620 ms |
+| Up only, every sync takes 10 ms | 935 ms |
+
+Going back took 230 to 270 ms from the certificate to the converted directory, against 150 to 180 ms for going up. Disks that are slower still would miss the deadline, since about 20 syncs are in series.
 Stops and handovers wait for a 2 s period because watches are not replicated state, as after any restart of all replicas.

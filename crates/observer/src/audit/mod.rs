@@ -339,10 +339,10 @@ impl AuditLog {
                         summary.change_count += 1;
                         visit(Step::Restored(&state))?;
                     }
-                    if let Some((_, checkpoint)) =
+                    if let Some((file, checkpoint)) =
                         next_segment.filter(|(_, start)| start.batch == batch.id())
                     {
-                        self.compare_state(&state, checkpoint)?;
+                        self.compare_state(&state, file, checkpoint)?;
                         summary.matched_checkpoint_count += 1;
                     }
                 }
@@ -384,11 +384,29 @@ impl AuditLog {
         )?)
     }
 
-    fn compare_state(&self, state: &StateMachine, expected: &Checkpoint) -> Result<()> {
-        let root = state
-            .begin_checkpoint()?
-            .run()
-            .map(|image| image.checkpoint.root);
+    /// `file` starts with `expected`, in the format of the release that the replicas ran then.
+    fn compare_state(
+        &self,
+        state: &StateMachine,
+        file: &SegmentFile,
+        expected: &Checkpoint,
+    ) -> Result<()> {
+        let mut image = state.begin_checkpoint()?.run();
+        if let Some(own) = image
+            .as_ref()
+            .filter(|it| it.checkpoint.root != expected.root)
+            && let (_, stored) = SegmentReader::open(file, &self.config)?
+            && let Some(&version) = stored
+                .bytes
+                .first()
+                .filter(|it| Some(*it) != own.bytes.first())
+        {
+            let converted = vumara_execution::export_snapshot(own, version);
+            image = Some(converted.with_context(|| {
+                format!("{} needs another release's program", file.path.display())
+            })?);
+        }
+        let root = image.map(|image| image.checkpoint.root);
         ensure!(
             root == Some(expected.root),
             "{}: snapshot_root={root:?}, but the next segment starts with {:?}",

@@ -62,6 +62,8 @@ struct OpenSegment {
     last_finalization: Option<Certificate>,
     /// A resumed segment is completed in its own format.
     version: u32,
+    /// Whether its snapshot is in the format of a later release, from which the cluster has gone back.
+    has_later_state: bool,
 }
 
 impl OpenSegment {
@@ -167,7 +169,8 @@ impl LogWriter {
             .abs_diff(segment.start_batch.time_ms);
         let is_old = Duration::from_millis(duration_ms) >= max_duration;
         let is_large = segment.length - segment.snapshot_end >= max_bytes.min(MAX_SEGMENT_BYTES);
-        (is_old || is_large || segment.version < FORMAT_VERSION).then_some(segment.file.height)
+        let is_foreign = segment.version < FORMAT_VERSION || segment.has_later_state;
+        (is_old || is_large || is_foreign).then_some(segment.file.height)
     }
 
     /// Appends a `run` that extends [`Self::last_batch`].
@@ -247,6 +250,7 @@ impl LogWriter {
             length,
             last_finalization: None,
             version: FORMAT_VERSION,
+            has_later_state: false,
         });
         self.apply_retention()
     }
@@ -375,9 +379,10 @@ impl LogWriter {
             self.config.epoch
         );
         let path = file.path.display();
-        (records.read_record().ok().flatten()).with_context(|| {
+        let state = (records.read_record().ok().flatten()).with_context(|| {
             format!("{path} has a damaged snapshot: move it out of the directory")
         })?;
+        let has_later_state = state.first() > Some(vumara_execution::STATE_VERSIONS.end());
         let snapshot_end = records.offset();
         let mut output = OpenOptions::new().read(true).write(true).open(&file.path)?;
         let mut last_payload = None;
@@ -437,6 +442,7 @@ impl LogWriter {
             snapshot_end,
             length,
             version: records.version,
+            has_later_state,
             last_finalization,
         });
         Ok(())
