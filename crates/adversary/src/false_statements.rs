@@ -1,11 +1,13 @@
 //! `false_statements`: lies about upgrades and recoveries. This file has those on the device port.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
 
 use vumara_protocol::frame::{PONG_FRAME, RecoveryPart, ReplicaFrame};
 use vumara_protocol::{
-    AGREEMENT_QUORUM, Identity, RecoveryStatement, Release, ReplicaId, SignedStatement, SigningKey,
-    StatementContent, UpgradeCertificate, UpgradeReport, UpgradeStatement, UpgradeVote,
+    AGREEMENT_QUORUM, Identity, RecoveryStatement, Release, ReplicaId, ReplicaMask,
+    SignedStatement, SigningKey, StatementContent, UpgradeCertificate, UpgradeReport,
+    UpgradeStatement, UpgradeVote,
 };
 
 use crate::FaultSwitch;
@@ -78,6 +80,8 @@ pub(crate) fn split_frame<'a>(frames: &mut &'a [u8]) -> Option<&'a [u8]> {
 pub struct FalseStatements {
     /// Its own identity, and then those of its colluders.
     pub signers: Vec<Identity>,
+    /// The [`ReplicaMask`] of the colluders that are faulty now. It uses only their keys.
+    pub active_colluders: Arc<AtomicU8>,
     /// What it does.
     pub variant: StatementFault,
     /// Counts the lies.
@@ -125,7 +129,10 @@ impl FalseStatements {
             release,
         };
         let repeats_signers = self.switch.get_effect_count().is_multiple_of(2);
-        forge_certificate(self.signers.iter(), statement, repeats_signers)
+        let mut faulty = ReplicaMask(self.active_colluders.load(Ordering::Relaxed));
+        faulty.insert(self.signers[0].replica);
+        let signers = self.signers.iter().filter(|it| faulty.contains(it.replica));
+        forge_certificate(signers, statement, repeats_signers)
     }
 
     fn replace_manifest(&self, mut frame: &[u8], output: &mut Vec<u8>) -> bool {

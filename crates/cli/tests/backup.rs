@@ -228,6 +228,12 @@ fn damaged_foreign_and_unconfirmed_backups_are_refused() {
     ] {
         assert_refused(&run_line(root, line), &[expected]);
     }
+    // Only root can give a directory away.
+    fs::create_dir(root.join("foreign")).unwrap();
+    if std::os::unix::fs::chown(root.join("foreign"), Some(54_321), None).is_ok() {
+        let output = run_line(root, "restore saved --output foreign --offline");
+        assert_refused(&output, &["belongs to uid=54321"]);
+    }
     fs::remove_file(root.join("replica-0/replica.key")).unwrap();
     assert_refused(
         &run_line(root, "backup replica-0 --output saved"),

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -196,7 +197,22 @@ fn get_destination(
     }
 }
 
+/// Files of another user, such as root, would be unreadable for the service.
+fn check_owner(directory: &Path) -> Result<()> {
+    let (Ok(output), user) = (directory.metadata(), rustix::process::geteuid().as_raw()) else {
+        return Ok(());
+    };
+    ensure!(
+        output.uid() == user,
+        "--output={} belongs to uid={}: run this command as that user, not as uid={user}",
+        directory.display(),
+        output.uid()
+    );
+    Ok(())
+}
+
 pub fn run_restore(arguments: RestoreArguments) -> Result<()> {
+    check_owner(&arguments.output)?;
     let mut sources = list_sources(&arguments)?;
     let replica = (sources
         .get(REPLICA_FILE)

@@ -52,6 +52,7 @@ pub(super) fn install_faults(
             let (signers, switch) = (signers.clone(), Arc::clone(&switch));
             statement_faults.push(FalseStatements {
                 signers,
+                active_colluders: Arc::clone(&active_colluders),
                 variant,
                 switch,
             });

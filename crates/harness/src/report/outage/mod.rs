@@ -26,13 +26,12 @@ pub struct Outage {
 }
 
 impl Outage {
-    /// Returns the outage of a `recover` fault. In its allowance, every device opens a new session.
+    /// Returns the outage of a `recover` fault.
     pub fn from_disaster(loss_us: u64, installed_us: Option<u64>) -> Self {
-        const ALLOWANCE_US: u64 = 10_000_000;
         Self {
             start_us: loss_us,
             heal_us: installed_us,
-            end_us: installed_us.map(|time_us| time_us + ALLOWANCE_US),
+            end_us: installed_us.map(|time_us| time_us + schedule::START_ALLOWANCE_US),
         }
     }
 

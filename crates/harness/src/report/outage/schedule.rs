@@ -10,7 +10,7 @@ use crate::proxy::LinkSet;
 use crate::scenario::{Fault, FaultKind, Occurrence, Scenario};
 
 const HEAL_ALLOWANCE_US: u64 = 1_000_000;
-const START_ALLOWANCE_US: u64 = 2_000_000;
+pub(super) const START_ALLOWANCE_US: u64 = 2_000_000;
 /// A replica with a lost disk counts this long after it and 5 others run, up to and above 1x.
 const REJOIN_US: u64 = 2_000_000;
 const LARGE_REJOIN_US: u64 = 5_000_000;
