@@ -54,7 +54,7 @@ def main() -> int:
         "--operators",
         action="store_true",
         help="accept unrecorded dispatchers, and assume that they only make changes and closures, "
-        "as those of change_layout and replace_replica_key do",
+        "as those of change_layout, replace_replica_key and upgrade do",
     )
     arguments = parser.parse_args()
     try:

@@ -55,6 +55,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [repaired-replicas](repaired-replicas.md) †: the waits that followed a repair or a site's return.
 - [disaster-recovery](disaster-recovery.md) †: recovery after 3 or more logs are lost.
 - [recovery-keys](recovery-keys.md): who signs a recovered epoch, how it reaches devices, and lost key generations.
+- [backups](backups.md): what a backup holds, and what a restore checks.
 - [recovery-manifest](recovery-manifest.md): why a recovered epoch has new keys and recorded ancestors.
 - [adoption](adoption.md): how running devices change their epoch, and the counterexamples that shaped it.
 - [reconfiguration](reconfiguration.md): changes of layout, roster, parameters and keys in a running cluster.
@@ -94,6 +95,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [harness](harness.md): fault injection into real processes.
 - [byzantine-faults](byzantine-faults.md) †: the behaviours of a lying replica.
 - [history-checker](history-checker.md): finding broken promises from what clients saw.
+- [histories-across-epochs](histories-across-epochs.md): checking recoveries and upgrades, and the second release.
 - [load-generator](load-generator.md): offering 50x load without hiding delay.
 - [deadlock-free-routes](deadlock-free-routes.md): routes for simulated trains that conflict and never deadlock.
 - [final-check](final-check.md): an independent check of parallel sets.
