@@ -19,6 +19,7 @@ fn create_overlapping_restrictions() -> (Configuration, Snapshot) {
         train_count: 0,
         dispatcher_count: 1,
         guest_dispatchers: Vec::new(),
+        controls_switches: false,
     };
     let create_serial = |number: u32| Serial {
         epoch: 0,

@@ -14,6 +14,7 @@ fn create_configuration(parameters: Parameters) -> Configuration {
         train_count: TRAIN_COUNT,
         dispatcher_count: 2,
         guest_dispatchers: Vec::new(),
+        controls_switches: false,
     }
 }
 

@@ -4,7 +4,9 @@ use std::num::NonZeroU64;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Command, CommandReply, Request, SegmentId, Snapshot, TrainReply};
+use crate::{
+    Command, CommandReply, Request, SegmentId, Snapshot, SwitchReply, SwitchReport, TrainReply,
+};
 
 /// Why bytes are not the encoding of a value.
 #[derive(Debug, thiserror::Error)]
@@ -108,6 +110,14 @@ impl Encoding for TrainReply {
 
 impl Encoding for CommandReply {
     const MAX_BYTE_COUNT: usize = 20_000;
+}
+
+impl Encoding for SwitchReport {
+    const MAX_BYTE_COUNT: usize = 4096;
+}
+
+impl Encoding for SwitchReply {
+    const MAX_BYTE_COUNT: usize = 8192;
 }
 
 impl Encoding for Snapshot {

@@ -25,6 +25,8 @@ pub struct TrainId(pub u32);
 impl TrainId {
     /// The holder in the obstacle that asks a train to give a block back (rule 26). No train has it.
     pub const RECALL: Self = Self(u32::MAX);
+    /// The holder in the obstacle of a switch that is clamped in another position (rule 34).
+    pub const CLAMP: Self = Self(u32::MAX - 1);
 }
 
 /// A dispatcher's index among the dispatchers.
@@ -84,4 +86,6 @@ pub enum Device {
     Train(TrainId),
     /// A dispatcher console.
     Dispatcher(DispatcherId),
+    /// The controller of a block's switches.
+    Controller(BlockId),
 }

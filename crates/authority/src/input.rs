@@ -214,6 +214,21 @@ pub enum Command {
     },
     /// Deletes a train's yield order.
     WithdrawYield { train: TrainId },
+    /// Moves a switch of a block that has no holder. Needs two dispatchers.
+    MoveSwitch {
+        block: BlockId,
+        switch_index: u16,
+        position_index: u16,
+    },
+    /// Declares that a switch is clamped in a position, or without one that it no longer is. Needs two
+    /// dispatchers.
+    ClampSwitch {
+        block: BlockId,
+        switch_index: u16,
+        position_index: Option<u16>,
+    },
+    /// Reads the state of a block's switches.
+    ShowSwitches { block: BlockId },
 }
 
 impl Command {

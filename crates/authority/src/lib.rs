@@ -15,6 +15,7 @@ mod parameters;
 mod reply;
 mod serial;
 mod snapshot;
+mod switch;
 mod texts;
 mod validation;
 
@@ -41,9 +42,13 @@ pub use snapshot::{
     BlockRecord, Fence, NameRecord, Passage, Proposal, ReasonRecord, Release, RestrictionRecord,
     Snapshot, TrainRecord, TrainStatus,
 };
+pub use switch::{
+    CLAMP_SPEED_KMH, SwitchCommand, SwitchDetection, SwitchObservation, SwitchRecord, SwitchReply,
+    SwitchReport, SwitchReportHeader,
+};
 pub use texts::Texts;
 pub use validation::SnapshotError;
-pub use vumara_layout::{BlockId, Layout, SegmentId, Succession, prefetch_value};
+pub use vumara_layout::{BlockId, Layout, SegmentId, Succession, SwitchPosition, prefetch_value};
 
 /// The most segments in a path, and the most blocks in a command that permits on-sight movement or
 /// a passage.
@@ -75,6 +80,8 @@ pub struct Configuration {
     /// The dispatchers of neighbouring areas (rule 30), in strictly ascending order. Each exists, and
     /// a change adds only dispatchers that it creates.
     pub guest_dispatchers: Vec<DispatcherId>,
+    /// Whether the cluster sets and proves switches (rules 31 to 34). No change turns it off.
+    pub controls_switches: bool,
 }
 
 impl Configuration {
@@ -104,9 +111,9 @@ pub type Constructor = fn(&Configuration, &Snapshot) -> Box<dyn Authority>;
 /// A deterministic movement-authority state machine.
 ///
 /// For each batch the caller calls [`begin_batch`](Self::begin_batch) and then the other methods:
-/// an expiry, session openings, reports, commands, requests, reports and changes. Every time
+/// an expiry, session openings, reports, switch reports, commands, requests, reports and changes. Every time
 /// is a logical time that execution derives from heights. The caller guarantees that
-/// the sender of every input (`Report::block`, `dispatcher`, `train`) exists. Everything else,
+/// the sender of every input (`block`, `dispatcher`, `train`) is in range. Everything else,
 /// including timestamps and the identifiers inside a request or command, is untrusted.
 pub trait Authority: Send {
     /// Advances the batch time.
@@ -114,6 +121,13 @@ pub trait Authority: Send {
 
     /// Stores `reports`, which are in ascending block order with at most one per block.
     fn apply_reports(&mut self, reports: &[Report]);
+
+    /// Executes a switch controller's report (rule 31).
+    fn apply_switch_report(
+        &mut self,
+        header: &SwitchReportHeader,
+        report: &SwitchReport,
+    ) -> SwitchReply;
 
     /// Executes a dispatcher's command.
     fn apply_command(&mut self, header: &CommandHeader, command: &Command) -> CommandReply;
@@ -139,7 +153,8 @@ pub trait Authority: Send {
     /// Continues under `next` (rule 27), or changes nothing. `next` has no fewer blocks, segments,
     /// trains or dispatchers, and keeps every segment's block. `successions` ascend by `retired`, each
     /// of which exists or is retired incompletely, and all successors are blocks that `next` adds.
-    /// A complete succession has at least one.
+    /// A complete succession has at least one. A block that has switches keeps them, and the positions
+    /// that its segments need, unless it is retired.
     ///
     /// Execution pauses meanwhile, and the indexes of restrictions take seconds to build at the quotas,
     /// so they must be updated in place.

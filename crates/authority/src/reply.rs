@@ -285,6 +285,11 @@ pub enum CommandReply {
     },
     /// A train's state, with what it waits for.
     TrainDetails(TrainDetails),
+    /// The state of a block's switches, and whether the cluster controls switches.
+    Switches {
+        record: crate::SwitchRecord,
+        controls_switches: bool,
+    },
 }
 
 /// A restriction in a [`CommandReply::RestrictionDetails`] page.
@@ -453,4 +458,12 @@ pub enum CommandRefusal {
     InvalidLeader,
     #[error("a dispatcher of another area may only query, impose stops and lift its own")]
     NotAuthorized,
+    #[error("the cluster does not control switches")]
+    NoSwitchControl,
+    #[error("the block has no such switch, or the switch no such position")]
+    UnknownSwitch,
+    #[error("the switch is clamped")]
+    SwitchClamped,
+    #[error("the block has holder={}", holder.0)]
+    BlockHeld { holder: TrainId },
 }

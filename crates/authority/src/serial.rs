@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{DispatcherId, TrainId};
 
-/// Names one restriction or removal for the life of a cluster. Its text form is `EPOCH.NUMBER`.
+/// Names one restriction, removal or switch command for the life of a cluster. Its text form is `EPOCH.NUMBER`.
 #[derive(
     Clone,
     Copy,
@@ -27,7 +27,7 @@ use crate::{DispatcherId, TrainId};
 pub struct Serial {
     /// The epoch of the last recovery before the creation, or 0.
     pub epoch: u32,
-    /// The count of earlier restrictions and removals.
+    /// The count of earlier serials.
     pub number: u64,
 }
 

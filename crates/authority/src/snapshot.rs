@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BlockId, ClaimKind, Command, Configuration, Creation, DispatcherId, Holder, Layout, Removal,
-    Restriction, RestrictionId, SegmentId, Serial, Succession, Ticket, TrainId, Withholding,
-    YieldOrder,
+    Restriction, RestrictionId, SegmentId, Serial, Succession, SwitchRecord, Ticket, TrainId,
+    Withholding, YieldOrder,
 };
 
 /// The whole state. Whatever can no longer affect a reply is omitted, so that equal states have
@@ -37,7 +37,7 @@ pub struct Snapshot {
     pub reasons: Vec<ReasonRecord>,
     /// The earliest timestamp of a command that may propose or confirm.
     pub min_command_ms: u64,
-    /// The serial of the next restriction or removal.
+    /// The serial of the next restriction, removal or switch command.
     pub next_serial: Serial,
     /// The low 16 bits of every lifted identifier, ascending.
     pub lifted_buckets: Vec<u16>,
@@ -57,6 +57,8 @@ pub struct Snapshot {
     pub fence_duration_ms: u64,
     /// All fences, by ascending block.
     pub fences: Vec<Fence>,
+    /// The records that are not empty, by ascending block.
+    pub switches: Vec<SwitchRecord>,
 }
 
 impl Snapshot {

@@ -16,6 +16,7 @@ fn build_configuration() -> Configuration {
         train_count: 2,
         dispatcher_count: 2,
         guest_dispatchers: Vec::new(),
+        controls_switches: false,
     }
 }
 

@@ -84,6 +84,7 @@ impl ChangeLog {
             guest_dispatchers: (initial.guest_dispatchers.iter().copied())
                 .chain(changes.iter().flat_map(Change::iter_added_guests))
                 .collect(),
+            controls_switches: false,
         })
     }
 

@@ -48,5 +48,6 @@ pub fn derive_configuration<'a>(
         guest_dispatchers: (current.guest_dispatchers.iter().copied())
             .chain(change.iter_added_guests())
             .collect(),
+        controls_switches: false,
     })
 }

@@ -296,6 +296,7 @@ impl ClusterConfig {
             train_count: self.roster.train_count,
             dispatcher_count: self.roster.dispatcher_count,
             guest_dispatchers: self.guest_dispatchers.clone(),
+            controls_switches: false,
         }
     }
 

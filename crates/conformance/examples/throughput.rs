@@ -68,6 +68,7 @@ impl Workload {
             train_count,
             dispatcher_count: 128,
             guest_dispatchers: Vec::new(),
+            controls_switches: false,
         };
         let mut start = Snapshot::genesis(&configuration);
         for id in 0..block_count / 200 {

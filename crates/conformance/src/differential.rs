@@ -161,6 +161,9 @@ impl Run<'_> {
             self.coverage.record_train_reply(&reply);
         }
         self.run_reports();
+        for _ in 0..self.generator.draw_switch_report_count() {
+            self.run_switch_report()?;
+        }
         for dispatcher in (0..dispatcher_count).map(DispatcherId) {
             if self.generator.draw_bool(0.6) {
                 self.run_command(dispatcher)?;
@@ -257,6 +260,16 @@ impl Run<'_> {
         }
     }
 
+    fn run_switch_report(&mut self) -> Result<(), String> {
+        let (header, report) = self.generator.generate_switch_report(&self.model);
+        let before = self.model.clone();
+        let reply = self.compare(&(header, &report), |authority| {
+            authority.apply_switch_report(&header, &report)
+        })?;
+        (self.coverage).record_switch_report(&before, &self.model, header.block, &reply);
+        self.run_monitor(|monitor| monitor.check_switch_report(&header, &report, &reply))
+    }
+
     fn run_command(&mut self, dispatcher: DispatcherId) -> Result<(), String> {
         let header = self.generator.generate_header(&self.model, dispatcher);
         let command = self.generator.generate_command(&self.model);
@@ -309,6 +322,7 @@ impl Run<'_> {
             .record_claim_request(&before, &self.model, train, &reply);
         self.coverage
             .record_border_request(&before, &self.model, train, &request, &reply);
+        (self.coverage).record_switch_request(&before, &self.model, train, &reply);
         self.run_monitor(|monitor| monitor.check_request(train, timestamp_ms, &request, &reply))
     }
 

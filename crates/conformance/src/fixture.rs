@@ -6,9 +6,10 @@ use vumara_authority::{
     Authority, AuthorityEnd, BlockId, ChangeConflict, Command, CommandHeader, CommandRefusal,
     CommandReply, Configuration, Constructor, DispatcherId, Encoding, Layout, Outcome, Parameters,
     Recovery, Report, Request, RequestRefusal, Restriction, RestrictionId, RestrictionSummary,
-    SafetyMonitor, SegmentId, SensorState, Snapshot, Succession, TrainId, TrainReply, Violation,
+    SafetyMonitor, SegmentId, SensorState, Snapshot, Succession, SwitchReply, SwitchReport,
+    SwitchReportHeader, TrainId, TrainReply, Violation,
 };
-use vumara_layout::{Border, LayoutChange};
+use vumara_layout::{BlockDetails, BlockLabels, Border, LayoutChange};
 
 use crate::model::serials::find_creation;
 
@@ -43,6 +44,7 @@ impl Subject {
             train_count,
             dispatcher_count: 3,
             guest_dispatchers: Vec::new(),
+            controls_switches: false,
         };
         let genesis = Snapshot::genesis(&configuration);
         Fixture {
@@ -83,6 +85,7 @@ impl Subject {
 enum Phase {
     Sessions,
     Reports,
+    SwitchReports,
     Commands,
     Requests,
     Changes,
@@ -112,6 +115,25 @@ pub fn add_borders(layout: &Layout, boundary_numbers: &[u32]) -> Layout {
         ..LayoutChange::default()
     };
     (layout.apply_changes([&change])).expect("each boundary adjoins one block")
+}
+
+/// Returns `layout` with the switches and line speeds that `create_details` gives each block.
+pub fn add_details(
+    layout: &Layout,
+    mut create_details: impl FnMut(BlockId) -> BlockDetails,
+) -> Layout {
+    let create_labels = |block| {
+        let labels = BlockLabels {
+            details: create_details(block),
+            ..BlockLabels::default()
+        };
+        (block, labels)
+    };
+    let change = LayoutChange {
+        relabeled_blocks: layout.blocks().map(create_labels).collect(),
+        ..LayoutChange::default()
+    };
+    (layout.apply_changes([&change])).expect("the details fit the blocks")
 }
 
 /// Converts segment numbers.
@@ -252,6 +274,19 @@ impl Fixture {
             .collect();
         self.authority.apply_reports(&reports);
         self.monitor.apply_reports(&reports);
+    }
+
+    /// Executes a switch controller's report.
+    #[track_caller]
+    pub fn send_switch_report(
+        &mut self,
+        header: &SwitchReportHeader,
+        report: &SwitchReport,
+    ) -> SwitchReply {
+        self.enter_phase(Phase::SwitchReports);
+        let reply = self.authority.apply_switch_report(header, report);
+        self.run_monitor(|monitor| monitor.check_switch_report(header, report, &reply));
+        reply
     }
 
     /// Returns the reply to a session opening.

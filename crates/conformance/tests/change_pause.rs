@@ -41,6 +41,7 @@ fn a_restriction_is_compared_only_with_its_own_successions() {
         train_count: 1,
         guest_dispatchers: Default::default(),
         dispatcher_count: RESTRICTION_COUNT / BLOCK_COUNT,
+        controls_switches: false,
     };
     let current = Configuration {
         layout: Arc::new(layout),

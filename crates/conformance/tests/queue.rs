@@ -83,6 +83,7 @@ fn run_traffic(seed: u64, has_queue: bool) -> Waits {
         train_count: TRAIN_COUNT,
         dispatcher_count: 0,
         guest_dispatchers: Vec::new(),
+        controls_switches: false,
     };
     let mut snapshot = Snapshot::genesis(&configuration);
     (snapshot.trains.iter_mut().zip(&trains))

@@ -98,6 +98,7 @@ fn record_history(
         train_count,
         dispatcher_count: 2,
         guest_dispatchers: Vec::new(),
+        controls_switches: false,
     };
     let genesis = create_genesis(&configuration);
     let verifier =

@@ -28,7 +28,19 @@ pub struct Switch {
 }
 
 /// The position that a link needs of one switch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
 pub struct SwitchPosition {
     /// An index into [`Layout::block_switches`].
     pub switch_index: u16,

@@ -91,6 +91,7 @@ impl Deployment {
             train_count: TRAIN_COUNT,
             dispatcher_count: DISPATCHER_COUNT,
             guest_dispatchers: Vec::new(),
+            controls_switches: false,
         };
         let genesis = Arc::new(create_genesis(&configuration));
         let cost_ns = Arc::<AtomicU64>::default();

@@ -41,6 +41,7 @@ impl Fixture {
             train_count: TRAIN_COUNT,
             dispatcher_count: DISPATCHER_COUNT,
             guest_dispatchers: Vec::new(),
+            controls_switches: false,
         };
         let authority = restore(&configuration, &Snapshot::genesis(&configuration));
         Self {

@@ -23,6 +23,7 @@ impl SafetyMonitor {
         self.extend_closures(successions);
         self.fence_successors(successions);
         self.prune_withholdings();
+        self.prune_switches();
         if next.parameters.report_max_age_ms > self.configuration.parameters.report_max_age_ms {
             self.invalidate_expired_reports();
         }
@@ -36,13 +37,18 @@ impl SafetyMonitor {
             .resize(next.layout.block_count() as usize, silent_block);
         self.trains
             .resize_with(next.train_count as usize, Default::default);
+        let newly_controlled = (next.layout.blocks())
+            .filter(|&it| self.blocks[it.index()].holder != NO_HOLDER && !self.is_controlled(it));
+        let newly_controlled = Vec::from_iter(newly_controlled);
         self.configuration = next.clone();
+        (newly_controlled.into_iter()).for_each(|block| self.set_switch_lock(block, true));
         Ok(())
     }
 
     /// Applies a recovery to the tables.
     pub fn apply_recovery(&mut self, recovery: Recovery) {
         self.fence_blocks(recovery.fence_duration_ms);
+        self.recover_switches(recovery.may_have_lost_answers);
         if recovery.may_have_lost_answers {
             for train in (0..self.configuration.train_count).map(TrainId) {
                 self.withdraw_permit(train);

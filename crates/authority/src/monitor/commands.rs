@@ -114,6 +114,22 @@ impl SafetyMonitor {
                     });
                 }
             }
+            &Command::MoveSwitch {
+                block,
+                switch_index,
+                position_index,
+            } => {
+                self.check_switch(block, switch_index, Some(position_index))?;
+                require(self.find_holder(block).is_none())?;
+            }
+            &Command::ClampSwitch {
+                block,
+                switch_index,
+                position_index,
+            } => {
+                self.check_switch(block, switch_index, position_index)?;
+                self.replace_clamp(block, switch_index, position_index);
+            }
             Command::NameTrain { .. } | Command::Yield { .. } | Command::WithdrawYield { .. } => {}
             _ => return None,
         }

@@ -5,6 +5,7 @@ mod commands;
 mod fences;
 mod passages;
 mod requests;
+mod switches;
 #[cfg(test)]
 mod tests;
 mod violation;
@@ -38,7 +39,8 @@ struct Block {
 /// Give it every batch and input in the order in which the implementation executed them. It checks
 /// that no block has two holders, also by a claim, that no train loses a block that it still
 /// names, that each new grant is on an open block that is clear since its release (registration,
-/// permits and passages aside), and that replies state detection and the ceilings of passages. It
+/// permits and passages aside), that replies state detection and the ceilings of passages and clamps,
+/// and that switches are proven before a permission and do not move under one. It
 /// does not check that a refusal was necessary, nor stops, other speed limits, texts or the
 /// two-dispatcher rule.
 ///
@@ -57,6 +59,7 @@ pub struct SafetyMonitor {
     closure_counts: HashMap<BlockId, u32>,
     passages: PassageTable,
     withholdings: BTreeMap<BlockId, Withholding>,
+    switch_blocks: BTreeMap<BlockId, switches::SwitchBlock>,
     fence_duration_ms: u64,
     fence_ends_ms: BTreeMap<BlockId, Option<u64>>,
 }
@@ -98,6 +101,7 @@ impl SafetyMonitor {
                 .iter()
                 .map(|&it| (it.block, it))
                 .collect(),
+            switch_blocks: BTreeMap::new(),
             fence_duration_ms: snapshot.fence_duration_ms,
             fence_ends_ms: (snapshot.fences.iter())
                 .map(|it| (it.block, it.ends_at_ms))
@@ -122,6 +126,7 @@ impl SafetyMonitor {
         for &passage in &snapshot.passages {
             monitor.passages.insert_passage(passage);
         }
+        monitor.restore_switches(snapshot);
         monitor
     }
 
@@ -182,7 +187,7 @@ impl SafetyMonitor {
     }
 
     /// Validates `snapshot` and compares its clocks, reports, releases, trains, closures, passages,
-    /// withholdings and fences with the tables. It takes linear time, so call it on a clone, on another thread.
+    /// withholdings, fences and switches with the tables. It takes linear time, so call it on a clone, on another thread.
     pub fn check_snapshot(&self, snapshot: &Snapshot) -> Result<(), Violation> {
         snapshot.validate(&self.configuration)?;
         let fail = |part: String| Err(Violation::SnapshotMismatch { part });
@@ -226,6 +231,9 @@ impl SafetyMonitor {
         {
             return fail("the fences".into());
         }
+        if !self.has_equal_switches(snapshot) {
+            return fail("the switches".into());
+        }
         let retired_indexes = (0..self.blocks.len()).filter(|&index| self.blocks[index].is_retired);
         if !retired_indexes.eq(snapshot.successions.iter().map(|it| it.retired.index())) {
             return fail("the retired blocks".into());
@@ -263,6 +271,7 @@ impl SafetyMonitor {
 
     fn release_block(&mut self, train: TrainId, block: BlockId) {
         self.passages.remove_passage(train, block);
+        self.set_switch_lock(block, false);
         self.blocks[block.index()].holder = NO_HOLDER;
         self.release_times_ms.insert(block, self.batch_time_ms);
     }

@@ -2,8 +2,8 @@
 
 use super::{NO_HOLDER, SafetyMonitor, Violation};
 use crate::{
-    BlockId, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, Outcome, Request, SegmentId, TrainId,
-    TrainReply, TrainStatus, Withholding, prefetch_value,
+    BlockId, CLAMP_SPEED_KMH, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, Outcome, Request,
+    SegmentId, TrainId, TrainReply, TrainStatus, Withholding, prefetch_value,
 };
 
 /// The holder, during one request, of the train's blocks that the reply has not listed yet.
@@ -62,7 +62,7 @@ impl SafetyMonitor {
     /// Compares the whole authority with the tables, so that a wrong grant that stayed in the
     /// implementation's state cannot appear later as an old one.
     fn check_reply_state(
-        &self,
+        &mut self,
         train: TrainId,
         judged_at_ms: u64,
         reply: &TrainReply,
@@ -88,22 +88,43 @@ impl SafetyMonitor {
             let ceiling_kmh = passage.flatten().map(|passage| passage.speed_kmh);
             let is_on_sight = ceiling_kmh.is_some()
                 || (detection == Detection::Unknown && record.permit.contains(&block));
+            let is_controlled = self.is_controlled(block);
+            // Only an unconfirmed block can stop a train in place of `is_stopped`.
+            let is_proof_unconfirmed = is_controlled
+                && detection == Detection::Clear
+                && reply.unconfirmed_mask.unbounded_shr(index as u32) & 1 == 1
+                && ceiling_kmh.is_none()
+                && !record.permit.contains(&block);
+            let is_unconfirmed = is_proof_unconfirmed
+                || (detection == Detection::Unknown
+                    && self.get_detection(block, self.batch_time_ms) == Detection::Clear);
+            let proven_at_ms = match is_unconfirmed && !is_on_sight {
+                true => self.batch_time_ms,
+                false => judged_at_ms,
+            };
+            if is_controlled && !held.is_stopped && !self.may_be_proven(held.segment, proven_at_ms)
+            {
+                return Err(Violation::UnprovenSwitch { train, block });
+            }
             let stated_detection = match (reply.outcome, detection) {
+                _ if is_proof_unconfirmed => Detection::Unknown,
                 (Outcome::Described, Detection::Clear) => Detection::Unknown,
                 _ => detection,
             };
             if (held.detection, held.is_on_sight) != (stated_detection, is_on_sight) {
                 return Err(Violation::WrongDetection { train, block });
             }
-            if detection == Detection::Unknown
-                && self.get_detection(block, self.batch_time_ms) == Detection::Clear
-            {
+            if is_unconfirmed {
                 unconfirmed_mask |= 1_u64.unbounded_shl(index as u32);
             }
             let has_permit_ceiling =
                 detection == Detection::Occupied && record.permit.contains(&block);
-            if let Some(ceiling_kmh) =
-                ceiling_kmh.or(has_permit_ceiling.then_some(MAX_PASSAGE_SPEED_KMH))
+            let mut ceiling_kmh =
+                ceiling_kmh.or(has_permit_ceiling.then_some(MAX_PASSAGE_SPEED_KMH));
+            if is_controlled && self.needs_clamp(held.segment) {
+                ceiling_kmh = Some(CLAMP_SPEED_KMH.min(ceiling_kmh.unwrap_or(u16::MAX)));
+            }
+            if let Some(ceiling_kmh) = ceiling_kmh
                 && held.speed_limit_kmh.is_none_or(|limit| limit > ceiling_kmh)
             {
                 return Err(Violation::CeilingExceeded {
@@ -115,6 +136,11 @@ impl SafetyMonitor {
         }
         if reply.unconfirmed_mask != unconfirmed_mask {
             return Err(Violation::WrongOutcome { train });
+        }
+        if self.configuration.controls_switches {
+            for held in reply.authority.iter().filter(|it| !it.is_stopped) {
+                self.set_switch_lock(self.get_block(held.segment), true);
+            }
         }
         Ok(())
     }
@@ -166,6 +192,7 @@ impl SafetyMonitor {
             } else {
                 self.check_grant(train, segment, judged_at_ms, is_registration)?;
                 self.passages.complete_handover(train, block);
+                self.set_switch_lock(block, is_registration);
             }
             self.blocks[block.index()].holder = train.0;
         }

@@ -12,6 +12,7 @@ fn expired_releases_are_discarded() {
         train_count: 0,
         dispatcher_count: 0,
         guest_dispatchers: Vec::new(),
+        controls_switches: false,
     };
     let mut monitor = SafetyMonitor::restore(&configuration, &Snapshot::genesis(&configuration));
     for second in 0..100 {

@@ -32,7 +32,7 @@ pub enum Violation {
     WrongOutcome { train: TrainId },
     #[error("the reply to train={} misstates the detection or on-sight state of block={block}", train.0)]
     WrongDetection { train: TrainId, block: BlockId },
-    #[error("the reply to train={} exceeds ceiling_kmh={ceiling_kmh} of its passage on block={block}", train.0)]
+    #[error("the reply to train={} exceeds ceiling_kmh={ceiling_kmh} on block={block}", train.0)]
     CeilingExceeded {
         train: TrainId,
         block: BlockId,
@@ -42,6 +42,10 @@ pub enum Violation {
         "a command of dispatcher={dispatcher} took effect although its preconditions do not hold"
     )]
     WrongCommandEffect { dispatcher: u32 },
+    #[error("train={} was permitted in block={block}, whose switches are not proven", train.0)]
+    UnprovenSwitch { train: TrainId, block: BlockId },
+    #[error("a switch of block={block} was commanded while it must not move")]
+    UnsafeSwitchCommand { block: BlockId },
     #[error("block={block} was retired although it is open or has a holder")]
     UnsafeRetirement { block: BlockId },
     #[error("the exported snapshot differs from the monitor's tables in {part}")]

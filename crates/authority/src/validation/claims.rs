@@ -89,7 +89,7 @@ impl Snapshot {
             .is_some_and(|record| record.status == TrainStatus::Active)
     }
 
-    fn is_recent(&self, time_ms: u64, max_age_ms: u64) -> bool {
+    pub(super) fn is_recent(&self, time_ms: u64, max_age_ms: u64) -> bool {
         (self.batch_time_ms.checked_sub(time_ms)).is_some_and(|age_ms| age_ms <= max_age_ms)
     }
 }

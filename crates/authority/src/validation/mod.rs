@@ -24,6 +24,7 @@ macro_rules! require {
 
 mod claims;
 mod identities;
+mod switches;
 
 type Validation = Result<(), SnapshotError>;
 
@@ -47,6 +48,7 @@ impl Snapshot {
         self.validate_tickets(configuration)?;
         self.validate_yield_orders()?;
         self.validate_fences()?;
+        self.validate_switches(configuration)?;
         self.validate_texts()
     }
 
@@ -219,6 +221,8 @@ impl Snapshot {
                 | Command::BeginRemoval { .. }
                 | Command::CompleteRemoval { .. }
                 | Command::ReinstateTrain { .. }
+                | Command::MoveSwitch { .. }
+                | Command::ClampSwitch { .. }
                 | Command::RevokeKeys { .. } => true,
                 _ => false,
             };

@@ -72,6 +72,9 @@ impl Coverage {
             Obstacle::Held {
                 holder: TrainId::RECALL,
             } => self.count_if(true, "26: recall"),
+            Obstacle::Held {
+                holder: TrainId::CLAMP,
+            } => {}
             Obstacle::Held { holder }
                 if !after.is_in_path(holder, block) && after.find_yield_order(train).is_none() =>
             {

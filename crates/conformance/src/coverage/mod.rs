@@ -3,6 +3,7 @@
 mod areas;
 mod claims;
 mod passages;
+mod switches;
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
@@ -11,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vumara_authority::{
     AuthorityEnd, Command, CommandRefusal, CommandReply, Detection, Device, MAX_PATH_LENGTH,
     Obstacle, Outcome, Report, Request, RequestRefusal, RestrictionKind, SegmentId, SensorState,
-    TrainReply,
+    SwitchReply, TrainReply,
 };
 
 /// Cases that no enum of the interface distinguishes, with the number of their rule.
@@ -109,11 +110,13 @@ impl Coverage {
             list_variants::<CommandReply>("command reply"),
             list_variants::<CommandRefusal>("command refusal"),
             list_variants::<RestrictionKind>("imposed"),
+            list_variants::<SwitchReply>("switch reply"),
             list_variants::<Device>("revoked"),
             (SITUATIONS
                 .iter()
                 .chain(claims::SITUATIONS)
-                .chain(areas::SITUATIONS))
+                .chain(areas::SITUATIONS)
+                .chain(switches::SITUATIONS))
             .map(|&name| ((name, 0), format!("rule {name}")))
             .collect(),
         ];

@@ -34,6 +34,8 @@ impl Generator {
         );
         let blocks = Vec::from_iter(blocks.iter().map(Vec::as_slice));
         let next_layout = Layout::from_links(&blocks).expect("the added line is separate");
+        let next_layout = self.generate_details(next_layout, Some(layout));
+        next.controls_switches |= self.has_switches && self.draw_bool(0.5);
         next.layout = Arc::new(self.generate_borders(next_layout));
         let added_blocks = (layout.block_count()..next.layout.block_count()).map(BlockId);
         let max_count = self.choose(&[0, 1, 1, 2, 4]);

@@ -91,6 +91,9 @@ impl Generator {
                 Command::WithdrawYield { train },
             ]);
         }
+        if self.draw_bool(if self.has_switches { 0.2 } else { 0.002 }) {
+            return self.generate_switch_command(model);
+        }
         if self.draw_bool(self.passage_probability) {
             return self.generate_passage(model, train);
         }
@@ -139,6 +142,7 @@ impl Generator {
                 Command::RevokeKeys {
                     device: self.choose(&[
                         Device::Sensor(block),
+                        Device::Controller(block),
                         Device::Train(train),
                         Device::Dispatcher(dispatcher),
                     ]),

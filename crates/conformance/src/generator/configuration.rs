@@ -11,12 +11,14 @@ impl Generator {
     pub fn generate_configuration(&mut self) -> Configuration {
         if self.is_orderly {
             let layout = self.generate_crossing_rings();
+            let layout = self.generate_details(layout, None);
             return Configuration {
                 layout: Arc::new(self.generate_borders(layout)),
                 parameters: Parameters::default(),
                 train_count: self.choose(&[3, 4, 6]),
                 dispatcher_count: 2,
                 guest_dispatchers: Vec::new(),
+                controls_switches: self.has_switches,
             };
         }
         let block_count = self.choose(if self.is_sparse {
@@ -25,6 +27,7 @@ impl Generator {
             &[1, 3, 6, 12, 12, 24, 24, 40, 63, 64, 65, 129, 200, 600, 4200]
         });
         let layout = self.generate_layout(block_count);
+        let layout = self.generate_details(layout, None);
         let dispatcher_count = self.choose(&[1, 2, 3, 3, 4]);
         Configuration {
             layout: Arc::new(self.generate_borders(layout)),
@@ -39,6 +42,7 @@ impl Generator {
                 .filter(|_| self.has_borders && self.draw_bool(0.3))
                 .map(DispatcherId)
                 .collect(),
+            controls_switches: self.has_switches && self.draw_bool(0.8),
         }
     }
 

@@ -7,6 +7,7 @@ mod commands;
 mod configuration;
 mod passages;
 mod requests;
+mod switches;
 mod texts;
 mod traffic;
 
@@ -30,6 +31,8 @@ pub(crate) struct Generator {
     is_orderly: bool,
     /// Whether the history has borders, mostly border requests, and guests.
     has_borders: bool,
+    /// Whether the history has switches and line speeds.
+    has_switches: bool,
     /// The probability that an orderly request releases a block.
     release_probability: f64,
     /// The probability that a new command permits a passage.
@@ -49,6 +52,7 @@ impl Generator {
             is_sparse: false,
             is_orderly: false,
             has_borders: false,
+            has_switches: false,
             release_probability: 0.0,
             passage_probability: 0.0,
             confirmation_probability: 0.0,
@@ -57,6 +61,7 @@ impl Generator {
         generator.is_sparse = generator.draw_bool(0.06);
         generator.is_orderly = !generator.is_sparse && generator.draw_bool(0.2);
         generator.has_borders = generator.draw_bool(0.35);
+        generator.has_switches = !generator.is_sparse && generator.draw_bool(0.4);
         generator.release_probability = generator.choose(&[0.03, 0.2, 0.5]);
         generator.fault_probability = if generator.is_sparse || generator.is_orderly {
             0.002

@@ -165,6 +165,7 @@ impl Model {
                 .all(|it| layout.segment_block(it.segment) != block)
         });
         state.yield_orders.retain(|order| order.block != block);
+        state.switches.retain(|record| record.block != block);
     }
 
     /// `block`, and the blocks that follow it through any number of successions.
@@ -217,6 +218,7 @@ impl Model {
         self.state.tickets.clear();
         self.fence_blocks(recovery.fence_duration_ms);
         self.state.min_command_ms = self.state.batch_time_ms.saturating_add(1);
+        self.recover_switches(recovery.may_have_lost_answers);
         self.impose_recovery_stop(Restriction::StopAll, Recovery::STOP_REASON);
         if !recovery.may_have_lost_answers {
             return;

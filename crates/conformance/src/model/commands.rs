@@ -4,7 +4,7 @@ use vumara_authority::{
     BlockId, Command, CommandHeader, CommandRefusal as Refusal, CommandReply, Detection, Device,
     DispatcherId, DispatcherSession, MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT,
     MAX_RESTRICTION_BLOCK_COUNT, Passage, Proposal, Recovery, Removal, Restriction, RestrictionId,
-    RestrictionRecord, TrainId, TrainRecord, TrainStatus, YieldOrder,
+    RestrictionRecord, SwitchPosition, TrainId, TrainRecord, TrainStatus, YieldOrder,
 };
 
 use super::texts::check_text;
@@ -101,6 +101,7 @@ impl Model {
             Command::RevokeKeys { device } => {
                 let exists = match *device {
                     Device::Sensor(block) => self.block_exists(block),
+                    Device::Controller(block) => self.has_switches(block),
                     Device::Train(train) => train.0 < configuration.train_count,
                     Device::Dispatcher(dispatcher) => dispatcher.0 < configuration.dispatcher_count,
                 };
@@ -143,6 +144,22 @@ impl Model {
                     })
                     .map(|()| false);
             }
+            &Command::MoveSwitch {
+                block,
+                switch_index,
+                position_index,
+            } => self.check_switch_move(
+                block,
+                SwitchPosition {
+                    switch_index,
+                    position_index,
+                },
+            )?,
+            &Command::ClampSwitch {
+                block,
+                switch_index,
+                position_index,
+            } => self.check_switch(block, switch_index, position_index)?,
             Command::WithSerial { .. } => unreachable!("a wrapped command has no serial"),
             Command::WithdrawOnSight { train }
             | Command::WithdrawYield { train }
@@ -151,7 +168,7 @@ impl Model {
             | Command::ListPassages { train } => {
                 return self.find_train(*train).map(|_| false);
             }
-            Command::ShowBlock { block } => {
+            Command::ShowBlock { block } | Command::ShowSwitches { block } => {
                 return self.check_block_list(&[*block], 1).map(|()| false);
             }
             Command::ListRestrictions { .. }
@@ -324,6 +341,22 @@ impl Model {
                 self.get_train_mut(train).permit = self.compute_permit(train, blocks)
             }
             Command::WithdrawOnSight { train } => self.withdraw_on_sight(train),
+            Command::MoveSwitch {
+                block,
+                switch_index,
+                position_index,
+            } => {
+                let position = SwitchPosition {
+                    switch_index,
+                    position_index,
+                };
+                self.issue_switch_command(block, vec![position]);
+            }
+            Command::ClampSwitch {
+                block,
+                switch_index,
+                position_index,
+            } => self.replace_clamp(block, switch_index, position_index),
             Command::BeginRemoval { train } => {
                 self.get_train_mut(train).status = TrainStatus::Removing {
                     since_counted_ms: self.state.counted_time_ms,

@@ -11,13 +11,14 @@ mod queries;
 mod queue;
 mod requests;
 pub(crate) mod serials;
+mod switches;
 pub(crate) mod texts;
 
 use vumara_authority::{
     Authority, BlockId, BlockRecord, ChangeConflict, Command, CommandHeader, CommandReply,
     Configuration, Detection, DispatcherId, Outcome, Recovery, Release, Report, Request,
-    Restriction, RestrictionId, SegmentId, SensorState, Snapshot, Succession, TrainId, TrainRecord,
-    TrainReply,
+    Restriction, RestrictionId, SegmentId, SensorState, Snapshot, Succession, SwitchReply,
+    SwitchReport, SwitchReportHeader, TrainId, TrainRecord, TrainReply,
 };
 
 /// Builds the reference model from a snapshot.
@@ -57,6 +58,7 @@ impl Authority for Model {
             .retain(|proposal| proposal.expires_at_ms >= time_ms);
         self.expire_withholdings();
         self.expire_tickets();
+        self.expire_observations();
     }
 
     fn apply_reports(&mut self, reports: &[Report]) {
@@ -75,6 +77,14 @@ impl Authority for Model {
                 SensorState::Occupied => BlockRecord::Occupied,
             };
         }
+    }
+
+    fn apply_switch_report(
+        &mut self,
+        header: &SwitchReportHeader,
+        report: &SwitchReport,
+    ) -> SwitchReply {
+        self.execute_switch_report(header, report)
     }
 
     fn apply_command(&mut self, header: &CommandHeader, command: &Command) -> CommandReply {

@@ -77,6 +77,10 @@ impl Model {
                 speed_limit_kmh: self.find_speed_limit(block),
                 is_stopped: self.is_stopped(block),
             },
+            Command::ShowSwitches { block } => CommandReply::Switches {
+                record: self.get_switch_record(block),
+                controls_switches: self.configuration.controls_switches,
+            },
             _ => unreachable!("command={query:?} is no query"),
         })
     }

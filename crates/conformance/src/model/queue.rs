@@ -87,7 +87,9 @@ impl Model {
                 self.find_obstacle(ticket.train, entry.segment, 0),
                 Some(Obstacle::Held { .. } | Obstacle::Occupied)
             )
-            && self.find_imposed_obstacle(ticket.train, block).is_none()
+            && self
+                .find_imposed_obstacle(ticket.train, entry.segment)
+                .is_none()
             && self.find_holder(block).is_none_or(is_running)
     }
 

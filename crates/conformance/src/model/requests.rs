@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use vumara_authority::{
-    AuthorityEnd, BlockId, BlockRecord, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH,
-    MAX_PATH_LENGTH, Obstacle, Outcome, Request, RequestRefusal as Refusal, Restriction,
-    RestrictionId, SegmentId, TrainId, TrainReply, TrainStatus,
+    AuthorityEnd, BlockId, BlockRecord, CLAMP_SPEED_KMH, Detection, HeldBlock,
+    MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, Obstacle, Outcome, Request, RequestRefusal as Refusal,
+    Restriction, RestrictionId, SegmentId, TrainId, TrainReply, TrainStatus,
 };
 
 use super::queue::Wait;
@@ -73,6 +73,7 @@ impl Model {
                     .try_for_each(|&segment| self.check_registration(train, segment))?;
                 self.replace_path(train, path);
                 self.replace_ticket(train, None);
+                (blocks.iter()).for_each(|&block| self.cancel_movements(block));
                 blocks
                     .iter()
                     .for_each(|&block| self.record_grant(train, block, 0));
@@ -202,6 +203,7 @@ impl Model {
         self.replace_path(train, &path[..granted_end]);
         (retained_count..granted_end)
             .for_each(|index| self.record_grant(train, blocks[index], get_rank(index)));
+        (path[retained_count..granted_end].iter()).for_each(|&it| self.set_route(it));
         let ticket = obstruction.and_then(|(index, obstacle)| {
             let segments = &path[granted_end..=(index..path.len()).find(is_marked)?];
             let continued = continued.filter(|_| granted_end == retained_count);
@@ -228,7 +230,12 @@ impl Model {
     }
 
     /// Obstacles 2 to 4.
-    pub(super) fn find_imposed_obstacle(&self, train: TrainId, block: BlockId) -> Option<Obstacle> {
+    pub(super) fn find_imposed_obstacle(
+        &self,
+        train: TrainId,
+        segment: SegmentId,
+    ) -> Option<Obstacle> {
+        let block = self.get_block(segment);
         let exempt_id = self.find_passage(train, block).and_then(|it| it.closure);
         let mut block_stops = self
             .list_restrictions(block)
@@ -236,14 +243,10 @@ impl Model {
         let id = (self.find_closure(block, exempt_id))
             .or_else(|| self.find_stop(train))
             .or_else(|| Some(block_stops.next()?.0));
-        id.map(|id| Obstacle::Closed { id }).or_else(|| {
-            let order = self
-                .find_yield_order(train)
-                .filter(|it| it.block == block)?;
-            Some(Obstacle::Held {
-                holder: order.leader.unwrap_or(train),
-            })
-        })
+        let order = self.find_yield_order(train).filter(|it| it.block == block);
+        let holder = (order.map(|it| it.leader.unwrap_or(train)))
+            .or(self.is_clamped_otherwise(segment).then_some(TrainId::CLAMP));
+        (id.map(|id| Obstacle::Closed { id })).or(holder.map(|holder| Obstacle::Held { holder }))
     }
 
     pub(super) fn find_stop(&self, train: TrainId) -> Option<RestrictionId> {
@@ -279,7 +282,7 @@ impl Model {
         if let Some(holder) = self.find_rival(train, segment) {
             return Some(Obstacle::Held { holder });
         }
-        if let Some(obstacle) = self.find_imposed_obstacle(train, block) {
+        if let Some(obstacle) = self.find_imposed_obstacle(train, segment) {
             return Some(obstacle);
         }
         match (
@@ -301,9 +304,21 @@ impl Model {
 
     pub(super) fn build_reply(&self, train: TrainId, lead_ms: u64, outcome: Outcome) -> TrainReply {
         let record = self.get_train(train);
-        let describe_segment = |&segment: &SegmentId| {
+        let has_old_proof = |segment| {
             let block = self.get_block(segment);
-            let detection = self.get_detection(block, lead_ms);
+            self.is_proven(segment, 0)
+                && !self.is_proven(segment, lead_ms)
+                && self.get_detection(block, 0) == Detection::Clear
+                && self.find_passage(train, block).is_none()
+                && !record.permit.contains(&block)
+        };
+        let get_stated_detection = |segment| match has_old_proof(segment) {
+            true => Detection::Unknown,
+            false => self.get_detection(self.get_block(segment), lead_ms),
+        };
+        let describe_segment = |&segment: &SegmentId| {
+            let (block, detection) = (self.get_block(segment), get_stated_detection(segment));
+            let needs_clamp = self.list_needs(segment).iter().any(|it| it.1.is_some());
             let ceiling_kmh = self
                 .find_passage(train, block)
                 .map(|passage| passage.speed_kmh);
@@ -317,8 +332,11 @@ impl Model {
                     .into_iter()
                     .chain(ceiling_kmh)
                     .chain(has_permit_ceiling.then_some(MAX_PASSAGE_SPEED_KMH))
+                    .chain(self.configuration.layout.segment_line_speed_kmh(segment))
+                    .chain(needs_clamp.then_some(CLAMP_SPEED_KMH))
                     .min(),
-                is_stopped: self.is_stopped(block),
+                is_stopped: self.is_stopped(block)
+                    || !(self.is_proven(segment, lead_ms) || has_old_proof(segment)),
                 is_on_sight: ceiling_kmh.is_some()
                     || (is_permitted && detection == Detection::Unknown),
             }
@@ -336,7 +354,7 @@ impl Model {
             authority: record.path.iter().map(describe_segment).collect(),
             unconfirmed_mask: (record.path.iter().rev()).fold(0, |mask, &segment| {
                 let block = self.get_block(segment);
-                let is_unconfirmed = self.get_detection(block, lead_ms) == Detection::Unknown
+                let is_unconfirmed = get_stated_detection(segment) == Detection::Unknown
                     && self.get_detection(block, 0) == Detection::Clear;
                 mask << 1 | u64::from(is_unconfirmed)
             }),

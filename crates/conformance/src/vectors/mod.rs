@@ -12,6 +12,7 @@ mod queue;
 mod restrictions;
 mod sensors;
 mod serials;
+mod switches;
 mod trains;
 
 pub use areas::*;
@@ -24,6 +25,7 @@ pub use queue::*;
 pub use restrictions::*;
 pub use sensors::*;
 pub use serials::*;
+pub use switches::*;
 pub use trains::*;
 use vumara_authority::{
     AuthorityEnd, BlockId, Command, Configuration, Constructor, Layout, Obstacle, Restriction,
@@ -132,6 +134,15 @@ macro_rules! for_all_vectors {
             stop_order_follows_successions
             recovery_stops_all_trains
             recovery_fences_each_block_from_its_first_report
+            reply_has_the_line_speed
+            train_is_permitted_once_its_switch_is_proven
+            command_in_transit_prevents_a_proof
+            command_waits_for_a_vacant_block
+            registration_cancels_a_movement
+            old_proof_is_unconfirmed
+            clamp_replaces_the_detection
+            control_begins_without_a_movement
+            recovery_renumbers_switch_commands
             cambrian_restart_keeps_restrictions
             hong_kong_failover_keeps_crossing_conflicts
             wmata_false_clear_under_a_train_frees_nothing

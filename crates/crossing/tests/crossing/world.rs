@@ -125,6 +125,7 @@ impl World {
             train_count,
             dispatcher_count: 2,
             guest_dispatchers: Vec::new(),
+            controls_switches: false,
         };
         let genesis = Snapshot::genesis(&configuration);
         self.areas.push(Area {

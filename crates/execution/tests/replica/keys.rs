@@ -45,6 +45,7 @@ impl Deployment {
             train_count: roster.train_count,
             dispatcher_count: roster.dispatcher_count,
             guest_dispatchers: Vec::new(),
+            controls_switches: false,
         };
         let genesis = Arc::new(create_genesis(&configuration));
         let public_keys = std::array::from_fn(|index| get_signing_key(index).public_key());

@@ -18,6 +18,7 @@ fn classify_train(
         train_count: 1,
         dispatcher_count: 2,
         guest_dispatchers: Vec::new(),
+        controls_switches: false,
     };
     let create_block = |(index, &detection)| HeldBlock {
         segment: SegmentId(2 * index as u32),

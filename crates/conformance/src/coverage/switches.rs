@@ -1,0 +1,111 @@
+//! The situations of rules 31 to 34.
+
+use vumara_authority::{
+    AuthorityEnd, BlockId, Detection, Obstacle, Outcome, SwitchReply, TrainId, TrainReply,
+};
+
+use super::Coverage;
+use crate::model::Model;
+
+pub(super) const SITUATIONS: &[&str] = &[
+    "9: line speed",
+    "31: command executed",
+    "31: command deferred by a withholding",
+    "31: command without positions",
+    "32: grant that moves a switch",
+    "32: grant that replaces a command",
+    "32: grant that needs no command",
+    "32: registration that cancels a command",
+    "33: proven by a report",
+    "33: proven by clamps alone",
+    "33: not proven",
+    "33: proof that is too old for the request",
+    "34: switch clamped in another position",
+];
+
+impl Coverage {
+    /// Records what happened between `before` and `after`, in a report of the controller of `block`.
+    pub(crate) fn record_switch_report(
+        &mut self,
+        before: &Model,
+        after: &Model,
+        block: BlockId,
+        reply: &SwitchReply,
+    ) {
+        self.report_count += 1;
+        self.count_variant("switch reply", reply);
+        self.count_if(
+            *reply == SwitchReply::Idle && before.get_switch_record(block).command.is_some(),
+            "31: command executed",
+        );
+        self.count_if(
+            *reply == SwitchReply::Deferred && after.find_withholding(block).is_some(),
+            "31: command deferred by a withholding",
+        );
+        self.count_if(
+            matches!(reply, SwitchReply::Execute(it) if it.positions.is_empty()),
+            "31: command without positions",
+        );
+    }
+
+    /// Records what happened between `before` and `after`, in a request of `train`.
+    pub(crate) fn record_switch_request(
+        &mut self,
+        before: &Model,
+        after: &Model,
+        train: TrainId,
+        reply: &TrainReply,
+    ) {
+        let holder = TrainId::CLAMP;
+        self.count_if(
+            matches!(reply.outcome, Outcome::Accepted(AuthorityEnd::Obstructed { obstacle, .. })
+                if obstacle == Obstacle::Held { holder }),
+            "34: switch clamped in another position",
+        );
+        let layout = &after.configuration.layout;
+        for held in &reply.authority {
+            let line_speed_kmh = layout.segment_line_speed_kmh(held.segment);
+            self.count_if(
+                line_speed_kmh.is_some() && held.speed_limit_kmh == line_speed_kmh,
+                "9: line speed",
+            );
+            let block = after.get_block(held.segment);
+            if !after.is_controlled(block) {
+                continue;
+            }
+            let (earlier, record) = (
+                before.get_switch_record(block),
+                after.get_switch_record(block),
+            );
+            if !before.is_in_path(train, block) {
+                let was_registered = !before.get_train(train).path.is_empty();
+                let situation = match (&earlier.command, &record.command) {
+                    (Some(earlier), Some(it)) if earlier == it => continue,
+                    (Some(_), Some(it)) if !was_registered && it.positions.is_empty() => {
+                        "32: registration that cancels a command"
+                    }
+                    (Some(_), _) => "32: grant that replaces a command",
+                    (None, Some(_)) => "32: grant that moves a switch",
+                    (None, None) => "32: grant that needs no command",
+                };
+                self.count_if(true, situation);
+            }
+            let is_proven = after.is_proven(held.segment, 0);
+            self.count_if(!is_proven, "33: not proven");
+            self.count_if(
+                is_proven && record.clamps.is_empty(),
+                "33: proven by a report",
+            );
+            self.count_if(
+                is_proven && record.observation.is_none(),
+                "33: proven by clamps alone",
+            );
+            self.count_if(
+                is_proven
+                    && held.detection == Detection::Unknown
+                    && after.get_detection(block, 0) == Detection::Clear,
+                "33: proof that is too old for the request",
+            );
+        }
+    }
+}

@@ -1,0 +1,313 @@
+//! Switches and line speeds (rules 31 to 34).
+
+use vumara_authority::SensorState::{Clear, Disturbed, Occupied};
+use vumara_authority::SwitchDetection::{Position, Trailed, Undetected};
+use vumara_authority::{
+    BlockId, Command, CommandRefusal as Refusal, Configuration, Detection, Recovery, Restriction,
+    Serial, SwitchDetection, SwitchPosition, SwitchReply, SwitchReport, SwitchReportHeader,
+    TrainId,
+};
+use vumara_layout::{BlockDetails, LinkDetails, Switch};
+
+use super::{build_junction, lift_restriction, obstruct_by_train};
+use crate::fixture::{Fixture, Subject, add_details, build_blocks, build_move};
+
+/// The block whose switch leads from segment 0 to segment 2 in position 0, and to segment 4 in position 1.
+const JUNCTION: BlockId = BlockId(1);
+
+fn start_without_control(subject: Subject) -> Fixture {
+    let create_link = |position_index, line_speeds_kmh| LinkDetails {
+        curve_dm: Vec::new(),
+        line_speeds_kmh,
+        switch_positions: vec![build_position(position_index)],
+    };
+    let mut fixture = subject.start(add_details(&build_junction(), |block| match block {
+        JUNCTION => BlockDetails {
+            switches: vec![Switch {
+                name: "S1".into(),
+                positions: vec!["normal".into(), "reverse".into()],
+            }],
+            links: vec![
+                create_link(0, [None; 2]),
+                create_link(1, [Some(60), Some(50)]),
+            ],
+        },
+        _ => BlockDetails::default(),
+    }));
+    fixture.register(0, &[0]);
+    fixture
+}
+
+fn start_control(fixture: &mut Fixture) {
+    let next = Configuration {
+        controls_switches: true,
+        ..fixture.configuration.clone()
+    };
+    assert_eq!(fixture.apply_change(next, &[]), Ok(()));
+}
+
+/// Starts with control on, train 0 before the junction, and its switch detected in position 0.
+fn start_junction(subject: Subject) -> Fixture {
+    let mut fixture = start_without_control(subject);
+    start_control(&mut fixture);
+    assert_eq!(
+        report_switch(&mut fixture, Position(0), None),
+        SwitchReply::Idle
+    );
+    fixture
+}
+
+fn build_position(position_index: u16) -> SwitchPosition {
+    SwitchPosition {
+        switch_index: 0,
+        position_index,
+    }
+}
+
+fn build_switch_move(position_index: u16) -> Command {
+    Command::MoveSwitch {
+        block: JUNCTION,
+        switch_index: 0,
+        position_index,
+    }
+}
+
+fn build_clamp(position_index: Option<u16>) -> Command {
+    Command::ClampSwitch {
+        block: JUNCTION,
+        switch_index: 0,
+        position_index,
+    }
+}
+
+#[track_caller]
+fn report_switch(
+    fixture: &mut Fixture,
+    detection: SwitchDetection,
+    executed_serial: Option<Serial>,
+) -> SwitchReply {
+    let header = SwitchReportHeader {
+        block: JUNCTION,
+        timestamp_ms: fixture.time_ms,
+        detection_timestamp_ms: fixture.time_ms,
+    };
+    let report = SwitchReport {
+        detections: vec![detection],
+        executed_serial,
+    };
+    fixture.send_switch_report(&header, &report)
+}
+
+/// Reports `detection`, expects a command for `position_indexes`, and returns its serial.
+#[track_caller]
+fn expect_command(
+    fixture: &mut Fixture,
+    detection: SwitchDetection,
+    position_indexes: &[u16],
+) -> Option<Serial> {
+    let reply = report_switch(fixture, detection, None);
+    let SwitchReply::Execute(command) = reply else {
+        panic!("expected a command, got reply={reply:?}");
+    };
+    let expected = Vec::from_iter(position_indexes.iter().map(|&it| build_position(it)));
+    assert_eq!(command.positions, expected);
+    Some(command.serial)
+}
+
+/// Expects train 0 to be granted `segment` of the junction, and returns whether it must stop before it.
+#[track_caller]
+fn is_stopped_before(fixture: &mut Fixture, segment: u32) -> bool {
+    fixture.expect_grant(0, &[0, segment]).authority[1].is_stopped
+}
+
+/// Releases the junction, and reports it clear afterwards.
+fn release_junction(fixture: &mut Fixture) {
+    fixture.expect_grant(0, &[0]);
+    fixture.advance_time(1);
+    fixture.report([1], Clear);
+}
+
+/// Rule 9: a reply has the lowest of the line speed and the restrictions, also without control.
+pub fn reply_has_the_line_speed(subject: Subject) {
+    let mut fixture = start_without_control(subject);
+    for (id, speed_kmh, expected_kmh) in [(1, 70, 60), (2, 55, 55)] {
+        let blocks = build_blocks([1]);
+        fixture.impose_restriction(id, Restriction::SpeedLimit { blocks, speed_kmh });
+        let held = fixture.expect_grant(0, &[0, 4]).authority[1];
+        assert_eq!(
+            (held.speed_limit_kmh, held.is_stopped),
+            (Some(expected_kmh), false)
+        );
+    }
+    let reversed = fixture.expect_grant(0, &[5, 1]);
+    assert_eq!(reversed.authority[0].speed_limit_kmh, Some(50));
+    fixture.expect_command_refusal(0, &build_clamp(Some(0)), Refusal::NoSwitchControl);
+}
+
+/// Rules 31 to 33: a grant moves the switch, and only a report of that command proves it.
+pub fn train_is_permitted_once_its_switch_is_proven(subject: Subject) {
+    let mut fixture = start_junction(subject);
+    assert!(!is_stopped_before(&mut fixture, 2));
+    release_junction(&mut fixture);
+    assert!(is_stopped_before(&mut fixture, 4));
+    let serial = expect_command(&mut fixture, Position(0), &[1]);
+    assert_eq!(expect_command(&mut fixture, Position(1), &[1]), serial);
+    assert!(is_stopped_before(&mut fixture, 4));
+    assert_eq!(
+        report_switch(&mut fixture, Position(1), serial),
+        SwitchReply::Idle
+    );
+    assert!(!is_stopped_before(&mut fixture, 4));
+    // The train may be moving, so no fault and no restart of the controller moves the switch again.
+    for detection in [Undetected, Trailed, Position(0)] {
+        assert_eq!(
+            report_switch(&mut fixture, detection, None),
+            SwitchReply::Idle
+        );
+        assert!(is_stopped_before(&mut fixture, 4));
+    }
+    report_switch(&mut fixture, Position(1), None);
+    assert!(!is_stopped_before(&mut fixture, 4));
+    assert_eq!(
+        report_switch(&mut fixture, Position(2), None),
+        SwitchReply::Mismatch
+    );
+    assert!(is_stopped_before(&mut fixture, 4));
+}
+
+/// Rule 32: a switch that still lies right is not proven while an earlier command may move it.
+pub fn command_in_transit_prevents_a_proof(subject: Subject) {
+    let mut fixture = start_junction(subject);
+    fixture.expect_grant(0, &[0, 4]);
+    let first_serial = expect_command(&mut fixture, Position(0), &[1]);
+    release_junction(&mut fixture);
+    assert!(is_stopped_before(&mut fixture, 2));
+    report_switch(&mut fixture, Position(0), first_serial);
+    assert!(is_stopped_before(&mut fixture, 2));
+    let second_serial = expect_command(&mut fixture, Position(0), &[0]);
+    assert!(second_serial > first_serial);
+    report_switch(&mut fixture, Position(0), second_serial);
+    assert!(!is_stopped_before(&mut fixture, 2));
+}
+
+/// Rule 31: no answer moves a switch unless its block is vacant.
+pub fn command_waits_for_a_vacant_block(subject: Subject) {
+    let mut fixture = start_junction(subject);
+    let expect_deferral = |fixture: &mut Fixture, detection| {
+        assert_eq!(
+            report_switch(fixture, detection, None),
+            SwitchReply::Deferred
+        );
+    };
+    fixture.expect_grant(0, &[0, 2]);
+    let holder = TrainId(0);
+    fixture.expect_command_refusal(0, &build_switch_move(1), Refusal::BlockHeld { holder });
+    fixture.expect_command_refusal(0, &build_switch_move(2), Refusal::UnknownSwitch);
+    fixture.expect_grant(0, &[0]);
+    fixture.confirm_command(&build_switch_move(1));
+    expect_deferral(&mut fixture, Position(0));
+    fixture.advance_time(1);
+    for state in [Occupied, Disturbed] {
+        fixture.report([1], state);
+        expect_deferral(&mut fixture, Position(0));
+    }
+    fixture.report([1], Clear);
+    expect_deferral(&mut fixture, Trailed);
+    expect_command(&mut fixture, Position(0), &[1]);
+    fixture.expect_grant(0, &[0, 4]);
+    fixture.open_session(0);
+    expect_deferral(&mut fixture, Position(0));
+}
+
+/// Rule 32: a registration moves nothing, and is proven once earlier movements have ended.
+pub fn registration_cancels_a_movement(subject: Subject) {
+    let mut fixture = start_junction(subject);
+    fixture.confirm_command(&build_switch_move(1));
+    fixture.register(1, &[2]);
+    assert!(fixture.expect_grant(1, &[2]).authority[0].is_stopped);
+    let serial = expect_command(&mut fixture, Position(0), &[]);
+    report_switch(&mut fixture, Position(0), serial);
+    assert!(!fixture.expect_grant(1, &[2]).authority[0].is_stopped);
+}
+
+/// Rule 33: a proof expires like a `Clear`, and one that is too old only for the request is unconfirmed.
+pub fn old_proof_is_unconfirmed(subject: Subject) {
+    let mut fixture = start_junction(subject);
+    fixture.expect_grant(0, &[0, 2]);
+    fixture.advance_time(6_000);
+    for (state, lead_ms, expected) in [
+        (Clear, 0, (Detection::Clear, false, 0)),
+        (Clear, 1, (Detection::Unknown, false, 0b10)),
+        (Occupied, 1, (Detection::Occupied, true, 0)),
+    ] {
+        fixture.report([1], state);
+        let reply = fixture.send_request_at(0, fixture.time_ms + lead_ms, &build_move(&[0, 2]));
+        let held = reply.authority[1];
+        assert_eq!(
+            (held.detection, held.is_stopped, reply.unconfirmed_mask),
+            expected
+        );
+    }
+    fixture.advance_time(1);
+    fixture.report([1], Clear);
+    assert!(is_stopped_before(&mut fixture, 2));
+}
+
+/// Rule 34: trains pass a clamped switch slowly and in its position, unless a report contradicts it.
+pub fn clamp_replaces_the_detection(subject: Subject) {
+    let mut fixture = start_junction(subject);
+    report_switch(&mut fixture, Undetected, None);
+    assert!(is_stopped_before(&mut fixture, 4));
+    fixture.confirm_command(&build_clamp(Some(1)));
+    expect_command(&mut fixture, Undetected, &[]);
+    let held = fixture.expect_grant(0, &[0, 4]).authority[1];
+    assert_eq!((held.is_stopped, held.speed_limit_kmh), (false, Some(20)));
+    report_switch(&mut fixture, Position(0), None);
+    assert!(is_stopped_before(&mut fixture, 4));
+    release_junction(&mut fixture);
+    fixture.expect_move(0, &[0, 2], 1, obstruct_by_train(1, TrainId::CLAMP.0));
+    fixture.expect_command_refusal(0, &build_switch_move(0), Refusal::SwitchClamped);
+    fixture.confirm_command(&build_clamp(None));
+    assert!(is_stopped_before(&mut fixture, 2));
+    expect_command(&mut fixture, Position(0), &[0]);
+}
+
+/// Rule 27: control begins without a movement under a train that is permitted.
+pub fn control_begins_without_a_movement(subject: Subject) {
+    for (position_index, is_stopped) in [(0, true), (1, false)] {
+        let mut fixture = start_without_control(subject);
+        report_switch(&mut fixture, Position(position_index), None);
+        assert!(!is_stopped_before(&mut fixture, 4));
+        start_control(&mut fixture);
+        assert_eq!(is_stopped_before(&mut fixture, 4), is_stopped);
+        let reply = report_switch(&mut fixture, Position(position_index), None);
+        assert_eq!(reply, SwitchReply::Idle);
+    }
+}
+
+/// Rule 28: a recovery forgets observations and doubtful clamps, and renumbers a pending command.
+pub fn recovery_renumbers_switch_commands(subject: Subject) {
+    for may_have_lost_answers in [false, true] {
+        let mut fixture = start_junction(subject);
+        fixture.confirm_command(&build_switch_move(1));
+        fixture.confirm_command(&build_clamp(Some(1)));
+        fixture.apply_recovery(Recovery {
+            epoch: 1,
+            may_have_lost_answers,
+            fence_duration_ms: 0,
+        });
+        fixture.advance_time(1);
+        fixture.confirm_command(&lift_restriction(u32::MAX));
+        let record = &fixture.export_snapshot().switches[0];
+        assert_eq!(record.observation, None);
+        assert_eq!(record.clamps.is_empty(), may_have_lost_answers);
+        let expected = Serial {
+            epoch: 1,
+            number: 1,
+        };
+        assert_eq!(
+            expect_command(&mut fixture, Undetected, &[]),
+            Some(expected)
+        );
+    }
+}
