@@ -13,7 +13,7 @@ use super::{build_junction, lift_restriction, obstruct_by_train};
 use crate::fixture::{Fixture, Subject, add_details, build_blocks, build_move};
 
 /// The block whose switch leads from segment 0 to segment 2 in position 0, and to segment 4 in position 1.
-const JUNCTION: BlockId = BlockId(1);
+pub const JUNCTION: BlockId = BlockId(1);
 
 fn start_without_control(subject: Subject) -> Fixture {
     let create_link = |position_index, line_speeds_kmh| LinkDetails {
@@ -47,7 +47,7 @@ fn start_control(fixture: &mut Fixture) {
 }
 
 /// Starts with control on, train 0 before the junction, and its switch detected in position 0.
-fn start_junction(subject: Subject) -> Fixture {
+pub fn start_junction(subject: Subject) -> Fixture {
     let mut fixture = start_without_control(subject);
     start_control(&mut fixture);
     assert_eq!(
@@ -57,7 +57,8 @@ fn start_junction(subject: Subject) -> Fixture {
     fixture
 }
 
-fn build_position(position_index: u16) -> SwitchPosition {
+/// Returns a position of the junction's switch.
+pub fn build_position(position_index: u16) -> SwitchPosition {
     SwitchPosition {
         switch_index: 0,
         position_index,
@@ -72,7 +73,8 @@ fn build_switch_move(position_index: u16) -> Command {
     }
 }
 
-fn build_clamp(position_index: Option<u16>) -> Command {
+/// Returns a `ClampSwitch` for the junction's switch.
+pub fn build_clamp(position_index: Option<u16>) -> Command {
     Command::ClampSwitch {
         block: JUNCTION,
         switch_index: 0,
@@ -80,8 +82,9 @@ fn build_clamp(position_index: Option<u16>) -> Command {
     }
 }
 
+/// Sends a report of the junction's controller.
 #[track_caller]
-fn report_switch(
+pub fn report_switch(
     fixture: &mut Fixture,
     detection: SwitchDetection,
     executed_serial: Option<Serial>,
@@ -121,7 +124,7 @@ fn is_stopped_before(fixture: &mut Fixture, segment: u32) -> bool {
 }
 
 /// Releases the junction, and reports it clear afterwards.
-fn release_junction(fixture: &mut Fixture) {
+pub fn release_junction(fixture: &mut Fixture) {
     fixture.expect_grant(0, &[0]);
     fixture.advance_time(1);
     fixture.report([1], Clear);
