@@ -8,7 +8,7 @@ use vumara_authority::{
 };
 
 use crate::restrictions::Inheritance;
-use crate::{ProposalTable, Tables, WithholdingTable};
+use crate::{ProposalTable, SwitchTable, Tables, WithholdingTable};
 
 impl Tables {
     pub(crate) fn execute_change(
@@ -41,6 +41,9 @@ impl Tables {
         }
         self.configuration = next.clone();
         self.retire_blocks(successions);
+        let mut switch_records = self.switches.export_records(time_ms);
+        switch_records.retain(|record| self.contains_block(record.block));
+        self.switches = SwitchTable::from_records(next, switch_records);
         Ok(())
     }
 

@@ -50,6 +50,7 @@ impl Tables {
             | Command::ShowRestriction { .. }
             | Command::ShowTrain { .. }
             | Command::ShowTrainDetails { .. }
+            | Command::ShowSwitches { .. }
             | Command::ShowBlock { .. } => true,
             _ => false,
         };
@@ -132,7 +133,24 @@ impl Tables {
                 self.find_train_status(train)?;
                 Ok(Quorum::OneDispatcher)
             }
-            Command::ShowBlock { block } => {
+            Command::MoveSwitch {
+                block,
+                switch_index,
+                position_index,
+            } => {
+                self.check_switch(block, switch_index, Some(position_index))?;
+                self.check_switch_movement(block, switch_index)?;
+                Ok(Quorum::TwoDispatchers)
+            }
+            Command::ClampSwitch {
+                block,
+                switch_index,
+                position_index,
+            } => {
+                self.check_switch(block, switch_index, position_index)?;
+                Ok(Quorum::TwoDispatchers)
+            }
+            Command::ShowBlock { block } | Command::ShowSwitches { block } => {
                 self.check_existing_blocks(&[block], 1)?;
                 Ok(Quorum::OneDispatcher)
             }
@@ -267,6 +285,7 @@ impl Tables {
                 self.configuration.layout.contains_block(block)
                     && !self.successions.is_retired(block)
             }
+            Device::Controller(block) => self.has_controller(block),
             Device::Train(train) => train.0 < self.configuration.train_count,
             Device::Dispatcher(dispatcher) => dispatcher.0 < self.configuration.dispatcher_count,
         };

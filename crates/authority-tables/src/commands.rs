@@ -1,8 +1,8 @@
-//! The confirmation and the effects of dispatcher commands (rules 16 to 22 and 26).
+//! The confirmation and the effects of dispatcher commands (rules 16 to 22, 26 and 34).
 
 use vumara_authority::{
     BlockId, Command, CommandHeader, CommandRefusal, CommandReply, Device, Passage, Proposal,
-    Removal, TrainId, TrainStatus, YieldOrder,
+    Removal, SwitchPosition, TrainId, TrainStatus, YieldOrder,
 };
 
 use crate::Tables;
@@ -166,6 +166,28 @@ impl Tables {
                 return Ok(CommandReply::Train {
                     record: self.trains.export_record(train),
                     remaining_wait_ms: self.compute_remaining_wait_ms(train),
+                });
+            }
+            Command::MoveSwitch {
+                block,
+                switch_index,
+                position_index,
+            } => {
+                let position = SwitchPosition {
+                    switch_index,
+                    position_index,
+                };
+                self.issue_switch_command(block, vec![position]);
+            }
+            Command::ClampSwitch {
+                block,
+                switch_index,
+                position_index,
+            } => self.set_clamp(block, switch_index, position_index),
+            Command::ShowSwitches { block } => {
+                return Ok(CommandReply::Switches {
+                    record: self.switches.export_record(block, self.batch_time_ms),
+                    controls_switches: self.configuration.controls_switches,
                 });
             }
             Command::ShowBlock { block } => return Ok(self.describe_block(header, block)),

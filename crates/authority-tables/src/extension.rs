@@ -65,6 +65,7 @@ impl Tables {
 
         if granted_count > retained_count {
             self.grant_path(train, &path[..granted_count], retained_count, get_rank);
+            self.command_extension(&path[retained_count..granted_count]);
         }
         let Some(Obstruction { index, obstacle }) = obstruction else {
             self.tickets.remove_ticket(train);

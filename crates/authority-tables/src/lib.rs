@@ -22,6 +22,8 @@ mod restrictions;
 mod serials;
 mod snapshot;
 mod successions;
+mod switch_table;
+mod switches;
 mod tickets;
 mod trains;
 mod withholdings;
@@ -30,7 +32,8 @@ mod yield_orders;
 use vumara_authority::{
     Authority, BlockId, ChangeConflict, Command, CommandHeader, CommandReply, Configuration,
     DispatcherId, Outcome, Recovery, Removal, Report, Request, SegmentId, SensorState, Serial,
-    Snapshot, Succession, Texts, TrainId, TrainReply,
+    Snapshot, Succession, SwitchReply, SwitchReport, SwitchReportHeader, Texts, TrainId,
+    TrainReply,
 };
 
 use blocks::BlockTable;
@@ -41,6 +44,7 @@ use proposals::ProposalTable;
 use queue::QueueCache;
 use restrictions::RestrictionTable;
 use successions::SuccessionTable;
+use switch_table::SwitchTable;
 use tickets::TicketTable;
 use trains::TrainTable;
 use withholdings::WithholdingTable;
@@ -68,6 +72,7 @@ struct Tables {
     yield_orders: YieldTable,
     successions: SuccessionTable,
     fences: FenceTable,
+    switches: SwitchTable,
     texts: Texts,
     min_command_ms: u64,
     next_serial: Serial,
@@ -108,6 +113,14 @@ impl Authority for Tables {
         }
     }
 
+    fn apply_switch_report(
+        &mut self,
+        header: &SwitchReportHeader,
+        report: &SwitchReport,
+    ) -> SwitchReply {
+        self.execute_switch_report(header, report)
+    }
+
     fn apply_command(&mut self, header: &CommandHeader, command: &Command) -> CommandReply {
         self.execute_command(header, command)
             .unwrap_or_else(CommandReply::Refused)
@@ -128,6 +141,7 @@ impl Authority for Tables {
         self.configuration.prefetch_paths(requests, |block| {
             self.trains.prefetch_holder(block);
             self.blocks.prefetch_block(block);
+            self.switches.prefetch_row_index(block);
         });
     }
 

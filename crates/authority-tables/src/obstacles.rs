@@ -74,13 +74,14 @@ impl Tables {
         }
     }
 
-    /// Returns the first of obstacles 2 to 4 on `block`, on which the train has `passage`.
+    /// Returns the first of obstacles 2 to 4 on `segment`, on whose block the train has `passage`.
     pub(crate) fn find_imposed_obstacle(
         &self,
         context: &ObstacleContext,
-        block: BlockId,
+        segment: SegmentId,
         passage: Option<&Passage>,
     ) -> Option<Obstacle> {
+        let block = self.get_block(segment);
         if let Some(id) = self
             .restrictions
             .find_closure(block, passage)
@@ -89,8 +90,11 @@ impl Tables {
         {
             return Some(Obstacle::Closed { id });
         }
-        let order = context.yield_order.filter(|order| order.block == block)?;
-        let holder = order.leader.unwrap_or(context.train);
+        let holder = match context.yield_order {
+            Some(order) if order.block == block => order.leader.unwrap_or(context.train),
+            _ if self.has_conflicting_clamp(block, segment) => TrainId::CLAMP,
+            _ => return None,
+        };
         Some(Obstacle::Held { holder })
     }
 
@@ -105,7 +109,7 @@ impl Tables {
         }
         let block = self.get_block(segment);
         let passage = find_passage(context.passages, block);
-        if let Some(obstacle) = self.find_imposed_obstacle(context, block, passage) {
+        if let Some(obstacle) = self.find_imposed_obstacle(context, segment, passage) {
             return Some(obstacle);
         }
         match self.blocks.get_detection(block, context.judged_at_ms) {

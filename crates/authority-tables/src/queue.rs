@@ -145,7 +145,7 @@ impl Tables {
         let may_become_available = |segment: SegmentId| {
             let block = self.get_block(segment);
             let passage = self.passages.get_passage(train, block);
-            self.find_imposed_obstacle(&context, block, passage)
+            self.find_imposed_obstacle(&context, segment, passage)
                 .is_none()
                 && self.find_holder(block).is_none_or(|holder| {
                     self.trains.get_status(holder) == TrainStatus::Active
@@ -159,7 +159,7 @@ impl Tables {
             match self.find_obstacle(&context, entry.segment) {
                 None | Some(Obstacle::AwaitingClear) => mask |= 1 << index,
                 Some(Obstacle::Occupied) if is_passing() => {}
-                // A yield order also gives `Held`, but without a rival.
+                // A yield order or a clamp also gives `Held`, but without a rival.
                 Some(Obstacle::Held { .. }) if has_rival(entry.segment) && is_passing() => {}
                 Some(_) => return None,
             }

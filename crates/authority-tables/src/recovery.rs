@@ -23,6 +23,7 @@ impl Tables {
         self.next_serial.epoch = recovery.epoch;
         self.min_command_ms = self.batch_time_ms.saturating_add(1);
         self.proposals = ProposalTable::from_records(&self.configuration, &[]);
+        self.recover_switches(recovery.may_have_lost_answers);
         self.fence_blocks(recovery.fence_duration_ms);
         let max_id = RestrictionId(u32::MAX);
         let mut id = self.impose_recovery_stop(max_id, Restriction::StopAll, Recovery::STOP_REASON);

@@ -64,6 +64,7 @@ impl Tables {
         self.tickets.remove_ticket(train);
         // No ticket number is below rank 0, so a registration overtakes no train.
         self.grant_path(train, path, 0, |_| 0);
+        self.command_registration(path);
         Ok(AuthorityEnd::PathEnd)
     }
 
@@ -261,13 +262,19 @@ impl Tables {
                     && self.trains.is_in_permit(train, block),
             };
             if detection == Detection::Occupied && self.trains.is_in_permit(train, block) {
-                let limit_kmh = effect.speed_limit_kmh.unwrap_or(u16::MAX);
-                held_block.speed_limit_kmh = Some(limit_kmh.min(MAX_PASSAGE_SPEED_KMH));
+                limit_speed(&mut held_block, MAX_PASSAGE_SPEED_KMH);
             }
             if let Some(passage) = find_passage(passages, block) {
-                let limit_kmh = effect.speed_limit_kmh.unwrap_or(u16::MAX);
-                held_block.speed_limit_kmh = Some(limit_kmh.min(passage.speed_kmh));
+                limit_speed(&mut held_block, passage.speed_kmh);
                 held_block.is_on_sight = true;
+            }
+            if let Some(speed_kmh) = self.configuration.layout.segment_line_speed_kmh(segment) {
+                limit_speed(&mut held_block, speed_kmh);
+            }
+            if self.switches.is_controlled(block)
+                && self.apply_proof(train, block, judged_at_ms, &mut held_block)
+            {
+                unconfirmed_mask |= 1 << index;
             }
             authority.push(held_block);
         }
@@ -313,4 +320,10 @@ impl Tables {
         }
         Ok(blocks)
     }
+}
+
+/// Lowers the speed limit of `held_block` to at most `speed_kmh`.
+pub(crate) fn limit_speed(held_block: &mut HeldBlock, speed_kmh: u16) {
+    let limit_kmh = held_block.speed_limit_kmh.unwrap_or(u16::MAX);
+    held_block.speed_limit_kmh = Some(limit_kmh.min(speed_kmh));
 }

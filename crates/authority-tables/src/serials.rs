@@ -7,16 +7,20 @@ use vumara_authority::{
 use crate::Tables;
 
 impl Tables {
+    pub(crate) fn issue_serial(&mut self) -> Serial {
+        let serial = self.next_serial;
+        self.next_serial.number = serial.number.saturating_add(1);
+        serial
+    }
+
     /// Returns a creation with the next serial.
     pub(crate) fn issue_creation(
         &mut self,
         session: Option<DispatcherSession>,
         is_reused: bool,
     ) -> Creation {
-        let serial = self.next_serial;
-        self.next_serial.number = serial.number.saturating_add(1);
         Creation {
-            serial,
+            serial: self.issue_serial(),
             time_ms: self.batch_time_ms,
             session,
             is_reused,

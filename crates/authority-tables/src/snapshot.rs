@@ -4,7 +4,7 @@ use vumara_authority::{Configuration, RestrictionId, Snapshot, Texts, TrainId};
 
 use crate::{
     BlockTable, FenceTable, PagedArray, PassageTable, ProposalTable, QueueCache, RestrictionTable,
-    SuccessionTable, Tables, TicketTable, TrainTable, WithholdingTable, YieldTable,
+    SuccessionTable, SwitchTable, Tables, TicketTable, TrainTable, WithholdingTable, YieldTable,
 };
 
 impl Tables {
@@ -43,6 +43,7 @@ impl Tables {
             yield_orders: YieldTable::from_records(&snapshot.yield_orders),
             successions: SuccessionTable::from_records(&snapshot.successions),
             fences: FenceTable::from_snapshot(snapshot),
+            switches: SwitchTable::from_records(configuration, snapshot.switches.clone()),
             texts: Texts::restore(snapshot),
             min_command_ms: snapshot.min_command_ms,
             next_serial: snapshot.next_serial,
@@ -79,6 +80,7 @@ impl Tables {
             successions: self.successions.export_records(),
             fence_duration_ms: self.fences.duration_ms,
             fences: self.fences.export_records(),
+            switches: self.switches.export_records(self.batch_time_ms),
         }
     }
 }
