@@ -85,6 +85,8 @@ class Configuration(NamedTuple):
     replacements: list[tuple[list[int], list[int]]]
     # Those whose entry is a border. Their reverses leave the area.
     entering_segments: frozenset[int]
+    # By segment.
+    line_speeds_kmh: dict[int, int]
 
 
 class KeySet(NamedTuple):

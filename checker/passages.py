@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from .commands import Command, CommandEffects, Lifetime, build_lifetime, check_lowest_value
 from .encoding import OCCUPIED, UNKNOWN, Variant
-from .model import INFINITY, Holding, Kind, Operation, Report
+from .model import INFINITY, RANK_BITS, Holding, Kind, Operation, Report
 
 PERMIT_CEILING_KMH = 40
 
@@ -114,7 +114,7 @@ class Passages:
 
     def check_held_block(self, operation: Operation, block: int, held_block: Variant) -> None:
         """Checks `speed_limit_kmh` and `is_on_sight`."""
-        _, detection, speed_limit_kmh, _, is_on_sight = held_block
+        segment, detection, speed_limit_kmh, _, is_on_sight = held_block
         effects, position = self.effects, operation.earliest
         train = effects.header.get_index(operation.device)
         own = [each.lifetime for each in self.find_passages(block, position) if each.train == train]
@@ -122,7 +122,13 @@ class Passages:
         limits = [*effects.speed_limits.get(block, ()), *own]
         if detection == OCCUPIED:
             limits += permits
-        check_lowest_value(limits, speed_limit_kmh, "speed_limit_kmh", operation, self.report)
+        line_speeds_kmh = effects.header.get_configuration(
+            operation.earliest >> RANK_BITS
+        ).line_speeds_kmh
+        is_line_speed = speed_limit_kmh == line_speeds_kmh.get(segment)
+        check_lowest_value(
+            limits, speed_limit_kmh, "speed_limit_kmh", operation, self.report, is_line_speed
+        )
         subject = f"train={train} {operation.describe()}: block={block}"
         permits = permits if detection == UNKNOWN else []
         has_permit = any(position in each.possible for each in permits)

@@ -160,14 +160,16 @@ def read_configurations(line: dict[str, Any]) -> list[Configuration]:
     roster = line["initial_roster" if changes else "roster"]
     counts = [roster[f"{each.name.lower()}_count"] for each in DeviceClass]
     parameters, entering = read_parameters(line["parameters"]), read_entering_segments(line)
-    configurations = [Configuration(0, line["epoch"], counts, parameters, [], entering)]
+    speeds = dict(line.get("line_speeds", ()))
+    configurations = [Configuration(0, line["epoch"], counts, parameters, [], entering, speeds)]
     for change in changes:
         amendment, epoch = change["amendment"], max(change["epoch"], line["epoch"])
         parameters = read_parameters(amendment["parameters"])
         pairs = [(each["retired_blocks"], each["added_blocks"]) for each in change["replacements"]]
         counts, entering = amendment["device_counts"], read_entering_segments(change)
+        speeds = dict(change.get("line_speeds", ()))
         configurations.append(
-            Configuration(change["height"], epoch, counts, parameters, pairs, entering)
+            Configuration(change["height"], epoch, counts, parameters, pairs, entering, speeds)
         )
     return configurations
 

@@ -191,6 +191,9 @@ class TrainChecker:
         self, operation: Operation, authority: Iterable[Variant], unconfirmed_mask: int
     ) -> None:
         effects, report = self.effects, self.report
+        line_speeds_kmh = self.header.get_configuration(
+            operation.earliest >> RANK_BITS
+        ).line_speeds_kmh
         for index, held_block in enumerate(authority):
             segment, detection, speed_limit_kmh, is_stopped, is_on_sight = held_block
             block = self.header.segment_blocks[segment]
@@ -199,6 +202,10 @@ class TrainChecker:
             else:
                 allowed = 1 << detection if detection <= UNKNOWN else 0
             self.detections.add_claim(operation, block, allowed)
+            line_speed_kmh = line_speeds_kmh.get(segment)
+            if line_speed_kmh and (speed_limit_kmh is None or speed_limit_kmh > line_speed_kmh):
+                message = f"{speed_limit_kmh=} of {block=} ignores {line_speed_kmh=}"
+                report.add_violation("rules", f"{operation.describe()}: {message}")
             if block in self.on_sight_blocks:
                 self.holdings.passages.deferred_blocks.append((operation, block, held_block))
             elif is_on_sight or speed_limit_kmh is not None or block in effects.speed_limits:

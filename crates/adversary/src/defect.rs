@@ -5,7 +5,8 @@ use std::sync::Arc;
 use vumara_authority::{
     Authority, AuthorityEnd, ChangeConflict, Command, CommandHeader, CommandReply, Configuration,
     Detection, DispatcherId, HeldBlock, Obstacle, Outcome, Recovery, Report, Request,
-    RequestRefusal, SegmentId, SensorState, Snapshot, Succession, TrainId, TrainReply,
+    RequestRefusal, SegmentId, SensorState, Snapshot, Succession, SwitchReply, SwitchReport,
+    SwitchReportHeader, TrainId, TrainReply,
 };
 
 use crate::FaultSwitch;
@@ -118,6 +119,14 @@ impl Authority for DefectiveAuthority {
             grant_whole_path(&mut reply, path);
         }
         reply
+    }
+
+    fn apply_switch_report(
+        &mut self,
+        header: &SwitchReportHeader,
+        report: &SwitchReport,
+    ) -> SwitchReply {
+        self.inner.apply_switch_report(header, report)
     }
 
     fn open_session(&mut self, train: TrainId) -> TrainReply {

@@ -112,11 +112,18 @@ fn encode_header(history: &History, options: &CheckOptions) -> Vec<u8> {
             entries.flat_map(|it| layout.entered_segments(BoundaryId(it)))
         ))
     };
+    let list_line_speeds = |height| {
+        let layout = header.get_configuration(height).1;
+        let speeds = (layout.blocks().flat_map(|it| layout.block_segments(it)))
+            .filter_map(|it| Some((it, layout.segment_line_speed_kmh(it)?)));
+        json!(Vec::from_iter(speeds))
+    };
     let describe_change = |change: &RecordedChange| {
         let replacements = (change.successions.iter())
             .map(|it| json!({"retired_blocks": [it.retired], "added_blocks": it.successors}));
         let mut description = json!(change.link);
         description["entering_segments"] = list_entering_segments(change.link.height + 1);
+        description["line_speeds"] = list_line_speeds(change.link.height + 1);
         description["replacements"] = replacements.collect();
         description
     };
@@ -131,6 +138,7 @@ fn encode_header(history: &History, options: &CheckOptions) -> Vec<u8> {
         "initial_roster": header.get_configuration(0).0,
         "guest_dispatchers": header.guest_dispatchers,
         "entering_segments": list_entering_segments(0),
+        "line_speeds": list_line_speeds(0),
         "parameters": header.parameters,
         "starts_at_genesis": header.starts_at_genesis,
         "unrecorded_devices": header.unrecorded_devices,

@@ -39,6 +39,12 @@ impl Report<'_> {
                     self.format_arguments(&[*block])
                 )
             }
+            // No subcommand sends these, and no cluster accepts a proposal of one.
+            Command::MoveSwitch { .. }
+            | Command::ClampSwitch { .. }
+            | Command::ShowSwitches { .. } => {
+                format!("{command:?}")
+            }
             Command::WithdrawYield { train } => format!("withdraw-yield {}", train.0),
             Command::Impose { id, .. } | Command::ImposeWithReason { id, .. } => {
                 format!("restriction {}", id.0)
@@ -58,6 +64,12 @@ impl Report<'_> {
             Command::RevokeKeys { device } => match device {
                 Device::Sensor(block) => {
                     format!("revoke-keys sensor {}", self.format_arguments(&[*block]))
+                }
+                Device::Controller(block) => {
+                    format!(
+                        "revoke-keys controller {}",
+                        self.format_arguments(&[*block])
+                    )
                 }
                 Device::Train(train) => format!("revoke-keys train {}", train.0),
                 Device::Dispatcher(index) => {

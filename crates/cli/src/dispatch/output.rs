@@ -257,6 +257,7 @@ impl Report<'_> {
                     .chain(names)
                     .collect()
             }
+            CommandReply::Switches { record, .. } => vec![format!("{record:?}")],
             CommandReply::TrainDetails(details) => self.describe_train_details(details),
             CommandReply::Block {
                 holder,

@@ -322,6 +322,8 @@ impl<'a> BatchRun<'a> {
             Device::Sensor(block) => DeviceClass::Sensor(block.0),
             Device::Train(train) => DeviceClass::Train(train.0),
             Device::Dispatcher(dispatcher) => DeviceClass::Dispatcher(dispatcher.0),
+            // No roster has controllers, so there are no keys to revoke.
+            Device::Controller(_) => return,
         }) else {
             return;
         };

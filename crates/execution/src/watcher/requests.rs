@@ -154,7 +154,9 @@ impl Watcher {
             {
                 self.watches.watch_held_block(block, held.detection);
             }
-            has_block_restriction |= held.is_stopped || held.speed_limit_kmh.is_some();
+            has_block_restriction |= held.is_stopped
+                || (held.speed_limit_kmh.is_some()
+                    && held.speed_limit_kmh != context.layout.segment_line_speed_kmh(held.segment));
         }
         if has_block_restriction {
             self.watches.add_subject(Subject::BlockRestriction);

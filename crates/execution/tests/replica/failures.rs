@@ -103,6 +103,14 @@ impl Authority for Defective {
         self.0.apply_change(next, successions)
     }
 
+    fn apply_switch_report(
+        &mut self,
+        header: &vumara_authority::SwitchReportHeader,
+        report: &vumara_authority::SwitchReport,
+    ) -> vumara_authority::SwitchReply {
+        self.0.apply_switch_report(header, report)
+    }
+
     fn apply_recovery(&mut self, recovery: Recovery) {
         self.0.apply_recovery(recovery);
     }

@@ -94,6 +94,7 @@ fn is_allowed_to_guests(command: &Command) -> bool {
             command,
             Command::Lift { .. }
                 | Command::ListRestrictions { .. }
+                | Command::ShowSwitches { .. }
                 | Command::ListReasons { .. }
                 | Command::ListRestrictionDetails { .. }
                 | Command::ListTrains { .. }
@@ -240,7 +241,7 @@ fn validate_command(
     command: &Command,
     height: Option<u64>,
 ) -> Result<(), CommandRefusal> {
-    let (roster, _) = context.header.get_configuration(height.unwrap_or(u64::MAX));
+    let (roster, layout) = context.header.get_configuration(height.unwrap_or(u64::MAX));
     let is_retired = |block| height.is_some_and(|it| context.header.is_retired(block, it));
     let require = |condition: bool, refusal| condition.then_some(()).ok_or(refusal);
     let validate_train =
@@ -317,11 +318,20 @@ fn validate_command(
         Command::RevokeKeys {
             device: Device::Sensor(block),
         } => validate_block(block).or(Err(CommandRefusal::UnknownDevice)),
+        Command::RevokeKeys {
+            device: Device::Controller(block),
+        } => require(
+            validate_block(block).is_ok() && !layout.block_switches(*block).is_empty(),
+            CommandRefusal::UnknownDevice,
+        ),
+        Command::MoveSwitch { .. } | Command::ClampSwitch { .. } => {
+            Err(CommandRefusal::NoSwitchControl)
+        }
         Command::RevokeKeys { device } => {
-            let device = roster.get_device_id(sessions::classify_device(*device));
+            let device = sessions::classify_device(*device).and_then(|it| roster.get_device_id(it));
             require(device.is_some(), CommandRefusal::UnknownDevice)
         }
-        Command::ShowBlock { block } => validate_block(block),
+        Command::ShowBlock { block } | Command::ShowSwitches { block } => validate_block(block),
         Command::Lift { .. }
         | Command::ListRestrictions { .. }
         | Command::ListReasons { .. }

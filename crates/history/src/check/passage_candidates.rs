@@ -66,6 +66,8 @@ pub(super) struct PassageCandidates<'a> {
     pub exists: Option<bool>,
     /// Whether a permit may give the block the ceiling `MAX_PASSAGE_SPEED_KMH` (rule 9).
     pub may_have_permit_ceiling: bool,
+    /// The line speed of the held segment, which is a ceiling too.
+    pub line_speed_kmh: Option<u16>,
 }
 
 impl PassageCandidates<'_> {
@@ -86,6 +88,7 @@ impl PassageCandidates<'_> {
 
     pub fn may_have_ceiling(&self, speed_kmh: u16) -> bool {
         self.is_unknown
+            || self.line_speed_kmh == Some(speed_kmh)
             || (self.may_have_permit_ceiling && speed_kmh == MAX_PASSAGE_SPEED_KMH)
             || self.passages.iter().any(|it| it.speed_kmh == speed_kmh)
     }

@@ -120,6 +120,7 @@ impl Passages {
         let is_unknown = self.is_unknown && !is_certain;
         let is_absent = passages.is_empty() && !is_unknown;
         PassageCandidates {
+            line_speed_kmh: None,
             passages,
             is_unknown,
             exists: (is_certain || is_absent).then_some(is_certain),

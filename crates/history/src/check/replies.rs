@@ -368,6 +368,18 @@ impl ReplyCheck<'_> {
                     self.report_violation(Promise::Durability, reason);
                 }
             }
+            let (_, layout) =
+                (known_state.context.header).get_configuration(read_point.position.height);
+            passage.line_speed_kmh = layout.segment_line_speed_kmh(held.segment);
+            if let Some(line_speed_kmh) = passage.line_speed_kmh
+                && held.speed_limit_kmh.is_none_or(|it| it > line_speed_kmh)
+            {
+                let reason = format!(
+                    "speed_limit_kmh={:?} for block={} ignores line_speed_kmh={line_speed_kmh}",
+                    held.speed_limit_kmh, block.0
+                );
+                self.report_violation(Promise::Durability, reason);
+            }
             known_state.check_limits(
                 read_point,
                 block,

@@ -23,7 +23,9 @@ impl Revocations {
             else {
                 continue;
             };
-            let Some(device) = context.header.roster.get_device_id(classify_device(device)) else {
+            let Some(device) =
+                classify_device(device).and_then(|it| context.header.roster.get_device_id(it))
+            else {
                 continue;
             };
             let revocation = match &operation.response {
@@ -84,11 +86,12 @@ fn collect_rotations(operations: &[Operation]) -> Rotations {
     rotations
 }
 
-pub(super) fn classify_device(device: Device) -> DeviceClass {
+pub(super) fn classify_device(device: Device) -> Option<DeviceClass> {
     match device {
-        Device::Sensor(block) => DeviceClass::Sensor(block.0),
-        Device::Train(train) => DeviceClass::Train(train.0),
-        Device::Dispatcher(dispatcher) => DeviceClass::Dispatcher(dispatcher.0),
+        Device::Sensor(block) => Some(DeviceClass::Sensor(block.0)),
+        Device::Train(train) => Some(DeviceClass::Train(train.0)),
+        Device::Dispatcher(dispatcher) => Some(DeviceClass::Dispatcher(dispatcher.0)),
+        Device::Controller(_) => None,
     }
 }
 

@@ -562,3 +562,27 @@ fn lift_of_an_identifier_that_was_reused_during_its_wait_breaks_the_rules() {
         },
     );
 }
+
+#[test]
+fn limit_above_the_line_speed_is_detected() {
+    fn create_script(is_faulty: bool) -> Script {
+        let line = vumara_authority::Layout::straight_line(crate::script::BLOCK_COUNT);
+        Script::with_layout(
+            is_faulty,
+            crate::workload::add_line_speeds(&line, &[1], [Some(60), None]),
+        )
+    }
+    for speed_limit_kmh in [None, Some(61)] {
+        assert_detected_from(
+            create_script,
+            Promise::Durability,
+            "line_speed_kmh=60",
+            |script| {
+                script.execute_move(EASTBOUND_TRAIN, 2);
+                script.alter_decision(|reply: &mut TrainReply| {
+                    reply.authority[1].speed_limit_kmh = speed_limit_kmh;
+                });
+            },
+        );
+    }
+}

@@ -95,6 +95,7 @@ impl Service {
     pub fn new(layout: Layout, parameters: Parameters, train_count: u32, seed: u64) -> Self {
         let is_area = layout.borders().len() > 0;
         let configuration = Configuration {
+            controls_switches: false,
             // An area has a neighbour, whose dispatcher is the last.
             guest_dispatchers: Vec::from_iter(is_area.then_some(DispatcherId(2))),
             layout: Arc::new(layout),

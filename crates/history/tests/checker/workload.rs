@@ -8,7 +8,7 @@ use vumara_authority::{
     BlockId, Command, Device, DispatcherId, Encoding, Layout, Parameters, Request, Restriction,
     RestrictionId, SegmentId, TrainId,
 };
-use vumara_layout::{Border, LayoutChange};
+use vumara_layout::{BlockLabels, Border, LayoutChange, LinkDetails};
 use vumara_protocol::{DeviceClass, DeviceId, Input, InputHeader, InputKind};
 
 const TRAIN_COUNT: u32 = 4;
@@ -44,7 +44,30 @@ fn create_area_layout() -> Layout {
         &[(8, 9)],
         &[(10, 11)],
     ];
-    add_borders(&Layout::from_links(blocks).unwrap(), &[0, 4, 6, 9, 10, 11])
+    let layout = add_line_speeds(
+        &Layout::from_links(blocks).unwrap(),
+        &[2, 5],
+        [Some(30), None],
+    );
+    add_borders(&layout, &[0, 4, 6, 9, 10, 11])
+}
+
+/// Gives each of `blocks`, which have one link, `line_speeds_kmh`.
+pub fn add_line_speeds(
+    layout: &Layout,
+    blocks: &[u32],
+    line_speeds_kmh: [Option<u16>; 2],
+) -> Layout {
+    let mut labels = BlockLabels::default();
+    labels.details.links.push(LinkDetails {
+        line_speeds_kmh,
+        ..LinkDetails::default()
+    });
+    let change = LayoutChange {
+        relabeled_blocks: (blocks.iter().map(|&it| (BlockId(it), labels.clone()))).collect(),
+        ..LayoutChange::default()
+    };
+    layout.apply_changes([&change]).unwrap()
 }
 
 pub fn add_borders(layout: &Layout, boundary_numbers: &[u32]) -> Layout {

@@ -507,8 +507,11 @@ impl Subjects {
                 device: Device::Train(train),
             } => self.trains.push(*train),
             Command::ShowBlock { block }
+            | Command::MoveSwitch { block, .. }
+            | Command::ClampSwitch { block, .. }
+            | Command::ShowSwitches { block }
             | Command::RevokeKeys {
-                device: Device::Sensor(block),
+                device: Device::Sensor(block) | Device::Controller(block),
             } => {
                 self.blocks.push(*block);
             }
