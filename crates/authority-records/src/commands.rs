@@ -1,4 +1,4 @@
-//! Computes the transition of a dispatcher's command (rules 13 to 27, rule 30 and the queries).
+//! Computes the transition of a dispatcher's command (rules 13 to 27, 30 and 34, and the queries).
 
 use vumara_authority::{
     BlockId, Command, CommandHeader, CommandRefusal, CommandReply, Device, DispatcherId,
@@ -14,6 +14,7 @@ use crate::replies::{
 use crate::sensors::Reading;
 use crate::serials::{compute_bucket, matches_creation};
 use crate::state::{Change, State};
+use crate::switches::{plan_clamp, plan_switch_move};
 use crate::trains::{Train, list_blocks};
 
 /// The changes to commit, and the reply to send afterwards.
@@ -107,6 +108,7 @@ fn is_allowed_for_guest(state: &State, guest: DispatcherId, command: &Command) -
         | Command::ShowRestriction { .. }
         | Command::ShowTrain { .. }
         | Command::ShowTrainDetails { .. }
+        | Command::ShowSwitches { .. }
         | Command::ShowBlock { .. } => true,
         _ => false,
     }
@@ -154,6 +156,8 @@ fn needs_two_dispatchers(state: &State, sender: DispatcherId, command: &Command)
         | Command::CompleteRemoval { .. }
         | Command::ReinstateTrain { .. }
         | Command::WithSerial { .. }
+        | Command::MoveSwitch { .. }
+        | Command::ClampSwitch { .. }
         | Command::RevokeKeys { .. } => true,
         Command::Impose { .. }
         | Command::WithdrawOnSight { .. }
@@ -170,6 +174,7 @@ fn needs_two_dispatchers(state: &State, sender: DispatcherId, command: &Command)
         | Command::ShowTrainDetails { .. }
         | Command::Yield { .. }
         | Command::WithdrawYield { .. }
+        | Command::ShowSwitches { .. }
         | Command::ShowBlock { .. } => false,
     }
 }
@@ -282,6 +287,33 @@ fn plan_effect(state: &State, header: &CommandHeader, command: &Command) -> Plan
             plan_reply(CommandReply::Train {
                 record: record.to_record(),
                 remaining_wait_ms: compute_remaining_wait(state, record).unwrap_or(0),
+            })
+        }
+        Command::MoveSwitch {
+            block,
+            switch_index,
+            position_index,
+        } => plan_changes(vec![plan_switch_move(
+            state,
+            block,
+            switch_index,
+            position_index,
+        )?]),
+        Command::ClampSwitch {
+            block,
+            switch_index,
+            position_index,
+        } => plan_changes(vec![plan_clamp(
+            state,
+            block,
+            switch_index,
+            position_index,
+        )?]),
+        Command::ShowSwitches { block } => {
+            validate_blocks(state, &[block], 1)?;
+            plan_reply(CommandReply::Switches {
+                record: state.switches.export_record(block, state.time_ms),
+                controls_switches: state.configuration.controls_switches,
             })
         }
         Command::ShowBlock { block } => {
@@ -616,6 +648,9 @@ fn plan_revocation(state: &State, device: Device) -> Plan {
     let is_known = match device {
         Device::Sensor(block) => {
             state.configuration.layout.contains_block(block) && !state.successions.is_retired(block)
+        }
+        Device::Controller(block) => {
+            state.contains_block(block) && state.switches.has_switches(block)
         }
         Device::Train(train) => train.0 < state.configuration.train_count,
         Device::Dispatcher(dispatcher) => {

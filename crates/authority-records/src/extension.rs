@@ -7,6 +7,7 @@ use crate::borders::enters_area;
 use crate::obstacles::TrainView;
 use crate::queue::{Claimants, QueueView, compute_available_mask};
 use crate::state::State;
+use crate::switches::record_extension;
 use crate::tickets::iter_awaited_blocks;
 
 /// The variant of a request that has marks.
@@ -216,6 +217,7 @@ impl<'a> AcceptedMove<'a> {
             let block = state.configuration.layout.segment_block(self.path[index]);
             let rank = self.compute_rank(state, extension.continued_number, index);
             state.record_grant(train, block, rank);
+            record_extension(state, block, self.path[index]);
         }
         for &claimant in &extension.claimants {
             state.tickets.record_claim(claimant, time_ms);

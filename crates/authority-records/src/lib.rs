@@ -22,14 +22,17 @@ mod sensors;
 mod serials;
 mod state;
 mod successions;
+mod switch_index;
+mod switches;
 mod tickets;
 mod trains;
 mod withholdings;
 
 use vumara_authority::{
     Authority, ChangeConflict, Command, CommandHeader, CommandReply, Configuration, Detection,
-    DispatcherId, Outcome, Recovery, Report, Request, SensorState, Snapshot, Succession, TrainId,
-    TrainReply, Withholding, prefetch_value,
+    DispatcherId, Outcome, Recovery, Report, Request, SensorState, Snapshot, Succession,
+    SwitchReply, SwitchReport, SwitchReportHeader, TrainId, TrainReply, Withholding,
+    prefetch_value,
 };
 
 use crate::state::State;
@@ -58,6 +61,14 @@ impl Authority for State {
                 self.sensors.store_disturbed(report.block);
             }
         }
+    }
+
+    fn apply_switch_report(
+        &mut self,
+        header: &SwitchReportHeader,
+        report: &SwitchReport,
+    ) -> SwitchReply {
+        switches::execute_report(self, header, report)
     }
 
     fn apply_command(&mut self, header: &CommandHeader, command: &Command) -> CommandReply {

@@ -56,8 +56,8 @@ impl<'a> TrainView<'a> {
         self.stop.is_some()
     }
 
-    /// Returns the first of obstacles 2 to 4 whose condition applies to `block`.
-    pub fn find_dispatcher_obstacle(&self, block: BlockId) -> Option<Obstacle> {
+    /// Returns the first of obstacles 2 to 4 whose condition applies to `segment` of `block`.
+    pub fn find_dispatcher_obstacle(&self, block: BlockId, segment: SegmentId) -> Option<Obstacle> {
         let restriction = self
             .find_closure(block)
             .or(self.stop)
@@ -65,9 +65,17 @@ impl<'a> TrainView<'a> {
         if let Some(id) = restriction {
             return Some(Obstacle::Closed { id });
         }
-        let order = self.record.find_yield_order(block)?;
-        let holder = order.leader.unwrap_or(self.train);
-        Some(Obstacle::Held { holder })
+        if let Some(order) = self.record.find_yield_order(block) {
+            let holder = order.leader.unwrap_or(self.train);
+            return Some(Obstacle::Held { holder });
+        }
+        let view = self
+            .state
+            .switches
+            .find_controlled_segment(block, segment)?;
+        view.has_clamp_conflict().then_some(Obstacle::Held {
+            holder: TrainId::CLAMP,
+        })
     }
 
     pub fn find_obstacle(&self, segment: SegmentId, judged_at_ms: u64) -> Option<Obstacle> {
@@ -76,7 +84,7 @@ impl<'a> TrainView<'a> {
             return Some(Obstacle::Held { holder });
         }
         let block = state.configuration.layout.segment_block(segment);
-        if let Some(obstacle) = self.find_dispatcher_obstacle(block) {
+        if let Some(obstacle) = self.find_dispatcher_obstacle(block, segment) {
             return Some(obstacle);
         }
         match state.sensors.read_block(block, judged_at_ms) {

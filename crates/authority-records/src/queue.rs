@@ -99,9 +99,9 @@ pub fn compute_available_mask(state: &State, ticket: &Ticket) -> Option<u64> {
 /// Tests whether an overtaken entry for `segment`, which has `obstacle`, is passing.
 fn is_passing(state: &State, view: &TrainView, segment: SegmentId, obstacle: Obstacle) -> bool {
     let block = state.configuration.layout.segment_block(segment);
-    // A yield order is reported as `Held` too, but is a dispatcher obstacle.
+    // A yield order or a clamp is reported as `Held` too, but is a dispatcher obstacle.
     matches!(obstacle, Obstacle::Held { .. } | Obstacle::Occupied)
-        && view.find_dispatcher_obstacle(block).is_none()
+        && view.find_dispatcher_obstacle(block, segment).is_none()
         && state.find_holder(block).is_none_or(|holder| {
             state.trains.get_record(holder).is_active() && !TrainView::new(state, holder).has_stop()
         })

@@ -9,6 +9,7 @@ use vumara_authority::{
 
 use crate::restrictions::{Inheritance, split_restriction};
 use crate::state::State;
+use crate::switches::SwitchStore;
 use crate::tickets::iter_awaited_blocks;
 use crate::withholdings::WithholdingStore;
 
@@ -107,6 +108,9 @@ pub fn commit_reconfiguration(
     state.withholdings = WithholdingStore::import(next, &state.withholdings.export(time_ms));
     state.fences.reconfigure(next, successions);
     state.successions.merge_successions(next, successions);
+    let mut switch_records = state.switches.export(time_ms);
+    switch_records.retain(|record| state.contains_block(record.block));
+    state.switches = SwitchStore::import(next, &switch_records);
     for (&id, inheritance) in inheritances {
         state.restrictions.apply_inheritance(id, inheritance);
     }

@@ -4,12 +4,18 @@ use std::collections::BTreeSet;
 
 use vumara_authority::{BlockId, Recovery, Restriction, RestrictionId, RestrictionRecord, TrainId};
 
+use crate::serials::allocate_serial;
 use crate::state::{Change, State};
 
 pub fn begin_epoch(state: &mut State, recovery: Recovery) {
     state.next_serial.epoch = recovery.epoch;
     state.min_command_ms = state.time_ms.saturating_add(1);
     state.proposals.delete_all();
+    state
+        .switches
+        .begin_epoch(recovery.may_have_lost_answers, || {
+            allocate_serial(&mut state.next_serial)
+        });
     fence_blocks(state, recovery.fence_duration_ms);
 
     let layout = &state.configuration.layout;

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use vumara_authority::{
-    BlockId, CommandHeader, CommandReply, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, Outcome,
-    Proposal, ReasonEntry, RestrictionDetails, RestrictionId, RestrictionKind, RestrictionRecord,
-    RestrictionSummary, TrainDetails, TrainEntry, TrainId, TrainReply, TrainStatus, build_page,
+    BlockId, CLAMP_SPEED_KMH, CommandHeader, CommandReply, Detection, HeldBlock,
+    MAX_PASSAGE_SPEED_KMH, Outcome, Proposal, ReasonEntry, RestrictionDetails, RestrictionId,
+    RestrictionKind, RestrictionRecord, RestrictionSummary, TrainDetails, TrainEntry, TrainId,
+    TrainReply, TrainStatus, build_page,
 };
 
 use crate::restrictions::split_restriction;
@@ -35,13 +36,31 @@ pub fn build_train_reply(
             is_on_sight: detection == Detection::Unknown && record.has_permit(block),
         };
         if detection == Detection::Occupied && record.has_permit(block) {
-            let limit_kmh = held_block.speed_limit_kmh.unwrap_or(u16::MAX);
-            held_block.speed_limit_kmh = Some(limit_kmh.min(MAX_PASSAGE_SPEED_KMH));
+            lower_speed_limit(&mut held_block, MAX_PASSAGE_SPEED_KMH);
         }
         if let Some(passage) = record.find_passage(block) {
-            let limit_kmh = held_block.speed_limit_kmh.unwrap_or(u16::MAX);
-            held_block.speed_limit_kmh = Some(limit_kmh.min(passage.speed_kmh));
+            lower_speed_limit(&mut held_block, passage.speed_kmh);
             held_block.is_on_sight = true;
+        }
+        if let Some(speed_kmh) = state.configuration.layout.segment_line_speed_kmh(segment) {
+            lower_speed_limit(&mut held_block, speed_kmh);
+        }
+        if let Some(view) = state.switches.find_controlled_segment(block, segment) {
+            if view.needs_clamped_switch() {
+                lower_speed_limit(&mut held_block, CLAMP_SPEED_KMH);
+            }
+            if !view.is_proven(state.time_ms, judged_at_ms) {
+                let is_unconfirmed = view.is_proven(state.time_ms, state.time_ms)
+                    && state.sensors.is_clear(block, state.time_ms)
+                    && !record.has_permit(block)
+                    && record.find_passage(block).is_none();
+                if is_unconfirmed {
+                    unconfirmed_mask |= 1 << index;
+                    held_block.detection = Detection::Unknown;
+                } else {
+                    held_block.is_stopped = true;
+                }
+            }
         }
         held_block
     };
@@ -57,6 +76,11 @@ pub fn build_train_reply(
             .collect(),
         unconfirmed_mask,
     }
+}
+
+fn lower_speed_limit(held_block: &mut HeldBlock, speed_kmh: u16) {
+    let limit_kmh = held_block.speed_limit_kmh.unwrap_or(u16::MAX);
+    held_block.speed_limit_kmh = Some(limit_kmh.min(speed_kmh));
 }
 
 /// Returns the detection of `block` for a command with `header` (rule 2.4).

@@ -10,6 +10,7 @@ use crate::extension::{AcceptedMove, MoveKind};
 use crate::obstacles::TrainView;
 use crate::sensors::Reading;
 use crate::state::{Change, State};
+use crate::switches::record_registration;
 use crate::trains::{Train, list_blocks};
 
 /// A request that has passed all checks.
@@ -73,6 +74,7 @@ pub fn commit_request(
             for block in list_blocks(layout, path) {
                 // Rank 0 overtakes no ticket.
                 state.record_grant(train, block, 0);
+                record_registration(state, block);
             }
             AuthorityEnd::PathEnd
         }

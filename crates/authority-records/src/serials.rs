@@ -31,6 +31,13 @@ impl IdentifierHistory {
     }
 }
 
+/// Returns `next_serial`, and then increments its number.
+pub fn allocate_serial(next_serial: &mut Serial) -> Serial {
+    let serial = *next_serial;
+    next_serial.number = serial.number.saturating_add(1);
+    serial
+}
+
 /// Returns `id mod 65,536`.
 pub fn compute_bucket(id: RestrictionId) -> u16 {
     id.0 as u16

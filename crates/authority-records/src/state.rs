@@ -4,15 +4,17 @@ use std::sync::Arc;
 
 use vumara_authority::{
     BlockId, Command, Configuration, Creation, DispatcherId, DispatcherSession, Proposal, Removal,
-    RestrictionId, RestrictionRecord, Serial, Snapshot, Texts, TrainId, YieldOrder,
+    RestrictionId, RestrictionRecord, Serial, Snapshot, SwitchCommand, SwitchPosition, Texts,
+    TrainId, YieldOrder,
 };
 
 use crate::fences::FenceStore;
 use crate::proposals::ProposalStore;
 use crate::restrictions::RestrictionStore;
 use crate::sensors::SensorStore;
-use crate::serials::{IdentifierHistory, compute_bucket};
+use crate::serials::{IdentifierHistory, allocate_serial, compute_bucket};
 use crate::successions::SuccessionStore;
+use crate::switches::SwitchStore;
 use crate::tickets::TicketStore;
 use crate::trains::{Train, TrainStore};
 use crate::withholdings::WithholdingStore;
@@ -28,6 +30,13 @@ pub enum Change {
     /// A restriction and its reason.
     InsertRestriction(RestrictionRecord, String),
     RemoveRestriction(RestrictionId),
+    /// The positions of the block's new command, which consumes a serial.
+    ReplaceSwitchCommand(BlockId, Vec<SwitchPosition>),
+    ReplaceClamp {
+        block: BlockId,
+        switch_index: u16,
+        position_index: Option<u16>,
+    },
     InsertProposal(Proposal),
     DeleteProposalsByCommand(Command),
     DeleteProposalsByClosure(RestrictionId),
@@ -49,6 +58,7 @@ pub struct State {
     pub tickets: TicketStore,
     pub withholdings: WithholdingStore,
     pub fences: FenceStore,
+    pub switches: SwitchStore,
     pub successions: SuccessionStore,
     pub history: Arc<IdentifierHistory>,
     pub restrictions: RestrictionStore,
@@ -70,6 +80,7 @@ impl State {
             tickets: TicketStore::import(configuration, snapshot),
             withholdings: WithholdingStore::import(configuration, &snapshot.withholdings),
             fences: FenceStore::import(configuration, snapshot),
+            switches: SwitchStore::import(configuration, &snapshot.switches),
             successions: SuccessionStore::import(configuration, &snapshot.successions),
             history: Arc::new(IdentifierHistory::import(snapshot)),
             restrictions: RestrictionStore::import(configuration, snapshot),
@@ -107,6 +118,7 @@ impl State {
             successions: self.successions.export(),
             fence_duration_ms: self.fences.duration_ms,
             fences: self.fences.export(),
+            switches: self.switches.export(self.time_ms),
         }
     }
 
@@ -168,14 +180,14 @@ impl State {
                     .delete_orders_by_leader(train, BlockId(u32::MIN)..=BlockId(u32::MAX));
             }
             Change::InsertRemoval(removal) => {
-                self.next_serial.number = self.next_serial.number.saturating_add(1);
+                allocate_serial(&mut self.next_serial);
                 Arc::make_mut(&mut self.history)
                     .removals
                     .insert(removal.train, removal);
             }
             Change::DeleteWithholding(block) => self.withholdings.delete_record(block),
             Change::InsertRestriction(record, reason) => {
-                self.next_serial.number = self.next_serial.number.saturating_add(1);
+                allocate_serial(&mut self.next_serial);
                 self.texts.set_reason(record.id, &reason);
                 self.restrictions.insert_record(record);
             }
@@ -186,6 +198,18 @@ impl State {
                 self.texts.set_reason(id, "");
                 self.restrictions.remove_record(id);
             }
+            Change::ReplaceSwitchCommand(block, positions) => {
+                let serial = allocate_serial(&mut self.next_serial);
+                self.switches
+                    .replace_command(block, SwitchCommand { serial, positions });
+            }
+            Change::ReplaceClamp {
+                block,
+                switch_index,
+                position_index,
+            } => self
+                .switches
+                .replace_clamp(block, switch_index, position_index),
             Change::InsertProposal(proposal) => {
                 self.proposals.insert_proposal(proposal, self.time_ms)
             }
