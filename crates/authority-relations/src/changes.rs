@@ -14,6 +14,7 @@ use vumara_authority::{
 use crate::{
     relation::{group_distinct, refuse_first, refuse_minimum},
     schema::{Database, Observation, project_coverage},
+    switches::SwitchLayout,
 };
 
 /// One update of a restriction's block list. Deletes sort before inserts.
@@ -50,6 +51,9 @@ impl Database {
         }
         if next.parameters.report_max_age_ms > previous.report_max_age_ms {
             self.discard_stale_tuples();
+        }
+        if !Arc::ptr_eq(&self.configuration.layout, &next.layout) {
+            self.switch_layout = Arc::new(SwitchLayout::project_layout(&next.layout));
         }
         self.configuration = next.clone();
         self.withholdings
@@ -146,7 +150,7 @@ impl Database {
         }
     }
 
-    /// Stores `successions`, and deletes the tuples of trains that refer to a retired block.
+    /// Stores `successions`, and deletes the tuples of trains and switches that refer to a retired block.
     fn retire_blocks(&mut self, successions: &[Succession]) {
         for tuple in successions {
             let stored = self.select_successors(tuple.retired);
@@ -160,6 +164,7 @@ impl Database {
             );
             self.tickets
                 .delete_references(tuple.retired, &self.configuration.layout);
+            self.switches.delete_record(tuple.retired);
         }
         let is_retired = |block| self.successions.get(block).is_some();
         for train in (0..self.configuration.train_count).map(TrainId) {
@@ -182,7 +187,7 @@ impl Database {
         }
     }
 
-    /// Step 4. `observed` and `released` keep stale tuples, which a higher age limit would make fresh.
+    /// Step 4. `observed`, `released` and `switches` keep stale tuples, which a higher age limit would make fresh.
     fn discard_stale_tuples(&mut self) {
         let max_age_ms = self.configuration.parameters.report_max_age_ms;
         let Some(stale_ms) = self.time_ms.saturating_sub(max_age_ms).checked_sub(1) else {
@@ -192,6 +197,11 @@ impl Database {
             if matches!(self.observed.get(block), Some(Observation::Clear(date)) if date.to_ms() <= stale_ms)
             {
                 self.observed.delete(block);
+            }
+            if (self.switches.get_observation(block))
+                .is_some_and(|(date, _)| date.to_ms() <= stale_ms)
+            {
+                self.switches.delete_observation(block);
             }
             if self
                 .released

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use vumara_authority::{
     BlockId, Command, CommandHeader, CommandRefusal as Refusal, CommandReply, Detection, Device,
     DispatcherId, DispatcherSession, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH,
-    MAX_RESTRICTION_BLOCK_COUNT, Passage, Restriction, RestrictionId, RestrictionRecord, Texts,
-    TrainId, TrainStatus, YieldOrder,
+    MAX_RESTRICTION_BLOCK_COUNT, Passage, Restriction, RestrictionId, RestrictionRecord,
+    SwitchPosition, Texts, TrainId, TrainStatus, YieldOrder,
 };
 
 use crate::{
@@ -88,6 +88,7 @@ impl Database {
             | Command::ShowRestriction { .. }
             | Command::ShowTrain { .. }
             | Command::ShowTrainDetails { .. }
+            | Command::ShowSwitches { .. }
             | Command::ShowBlock { .. } => true,
             _ => false,
         };
@@ -107,6 +108,8 @@ impl Database {
             | Command::BeginRemoval { .. }
             | Command::CompleteRemoval { .. }
             | Command::ReinstateTrain { .. }
+            | Command::MoveSwitch { .. }
+            | Command::ClampSwitch { .. }
             | Command::RevokeKeys { .. } => true,
             Command::Impose { .. }
             | Command::WithdrawOnSight { .. }
@@ -124,6 +127,7 @@ impl Database {
             | Command::ShowTrainDetails { .. }
             | Command::Yield { .. }
             | Command::WithdrawYield { .. }
+            | Command::ShowSwitches { .. }
             | Command::ShowBlock { .. } => false,
         }
     }
@@ -192,7 +196,22 @@ impl Database {
             | Command::ListRestrictionDetails { .. }
             | Command::WithSerial { .. }
             | Command::ListProposals { .. } => Ok(()),
-            Command::ShowBlock { block } => self.check_block_list(&[block], 1),
+            Command::ShowBlock { block } | Command::ShowSwitches { block } => {
+                self.check_block_list(&[block], 1)
+            }
+            Command::MoveSwitch {
+                block,
+                switch_index,
+                position_index,
+            } => {
+                self.check_switch(block, switch_index, Some(position_index))?;
+                self.check_switch_movement(block, switch_index)
+            }
+            Command::ClampSwitch {
+                block,
+                switch_index,
+                position_index,
+            } => self.check_switch(block, switch_index, position_index),
         }
     }
 
@@ -201,6 +220,9 @@ impl Database {
         match device {
             Device::Sensor(block) => {
                 configuration.layout.contains_block(block) && !self.is_retired(block)
+            }
+            Device::Controller(block) => {
+                self.switch_layout.has_switches(block) && !self.is_retired(block)
             }
             Device::Train(train) => train.0 < configuration.train_count,
             Device::Dispatcher(dispatcher) => dispatcher.0 < configuration.dispatcher_count,
@@ -217,7 +239,7 @@ impl Database {
         refuse_first([(!is_known, Refusal::UnknownTrain)])
     }
 
-    fn check_block_list(&self, blocks: &[BlockId], max_length: usize) -> Check {
+    pub fn check_block_list(&self, blocks: &[BlockId], max_length: usize) -> Check {
         check_blocks(blocks, max_length, |block| {
             self.contains_device(Device::Sensor(block))
         })
@@ -418,6 +440,24 @@ impl Database {
             Command::RevokeKeys {
                 device: Device::Dispatcher(dispatcher),
             } => self.proposes.delete_where(dispatcher, |_| true),
+            Command::MoveSwitch {
+                block,
+                switch_index,
+                position_index,
+            } => {
+                let position = SwitchPosition {
+                    switch_index,
+                    position_index,
+                };
+                self.upsert_switch_command(block, vec![position]);
+            }
+            Command::ClampSwitch {
+                block,
+                switch_index,
+                position_index,
+            } => self
+                .switches
+                .replace_clamp(block, switch_index, position_index),
             _ => {}
         }
         Ok(())

@@ -102,6 +102,7 @@ impl Database {
         }
         for (offset, tuple) in tuples[..granted_count].iter().enumerate() {
             self.record_grant(train, tuple.block, extension.compute_rank(offset));
+            self.command_extended_block(tuple.segment, tuple.block);
         }
 
         let Some((offset, obstacle)) = obstruction else {

@@ -17,6 +17,8 @@ mod requests;
 mod schema;
 mod serials;
 mod snapshot;
+mod switch_rules;
+mod switches;
 mod tickets;
 mod views;
 mod withholdings;
@@ -24,8 +26,9 @@ mod yields;
 
 use vumara_authority::{
     Authority, ChangeConflict, Command, CommandHeader, CommandReply, Configuration, Detection,
-    DispatcherId, Outcome, Recovery, Report, Request, SensorState, Snapshot, Succession, TrainId,
-    TrainReply, Withholding, prefetch_value,
+    DispatcherId, Outcome, Recovery, Report, Request, SensorState, Snapshot, Succession,
+    SwitchReply, SwitchReport, SwitchReportHeader, TrainId, TrainReply, Withholding,
+    prefetch_value,
 };
 
 use schema::{Database, Observation};
@@ -66,6 +69,14 @@ impl Authority for Database {
         }));
         self.withholdings
             .delete_reported(reports, time_ms, &self.configuration.parameters);
+    }
+
+    fn apply_switch_report(
+        &mut self,
+        header: &SwitchReportHeader,
+        report: &SwitchReport,
+    ) -> SwitchReply {
+        self.execute_switch_report(header, report)
     }
 
     fn apply_command(&mut self, header: &CommandHeader, command: &Command) -> CommandReply {

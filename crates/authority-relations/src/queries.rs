@@ -152,6 +152,10 @@ impl Database {
                 speed_limit_kmh: self.select_speed_limit(block),
                 is_stopped: self.is_stopped(block),
             },
+            Command::ShowSwitches { block } => CommandReply::Switches {
+                record: self.select_switch_record(block),
+                controls_switches: self.configuration.controls_switches,
+            },
             _ => CommandReply::Applied,
         })
     }

@@ -50,7 +50,9 @@ impl Database {
             let is_passing = entry.is_overtaken
                 && (obstacle == Some(Obstacle::Occupied)
                     || (self.select_rival(ticket.train, entry.segment, block)).is_some())
-                && self.select_commanded_obstacle(&requester, block).is_none()
+                && self
+                    .select_commanded_obstacle(&requester, entry.segment, block)
+                    .is_none()
                 && (self.select_holder(block)).is_none_or(|holder| self.is_running(holder));
             (block, is_available, is_available || is_passing)
         })

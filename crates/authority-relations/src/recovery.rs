@@ -12,6 +12,7 @@ impl Database {
         self.proposes = Default::default();
         self.tickets = Default::default();
         self.min_command_ms = self.time_ms.saturating_add(1);
+        self.recover_switches(recovery.may_have_lost_answers);
 
         self.fences.duration_ms = recovery.fence_duration_ms;
         for block in self.configuration.layout.blocks() {

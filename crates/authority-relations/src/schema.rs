@@ -15,6 +15,7 @@ use crate::{
     passages::Passages,
     proposals::Proposes,
     relation::{GroupedRelation, Key, UniqueRelation},
+    switches::{SwitchLayout, Switches},
     tickets::Tickets,
     withholdings::Withholdings,
     yields::Yields,
@@ -30,7 +31,7 @@ macro_rules! implement_key {
     )+};
 }
 
-implement_key!(BlockId, TrainId, DispatcherId);
+implement_key!(BlockId, SegmentId, TrainId, DispatcherId);
 
 /// Milliseconds with an alignment of 1, so that an optional tuple takes 9 bytes instead of 16.
 #[derive(Clone, Copy)]
@@ -119,6 +120,9 @@ pub struct Database {
     pub stops_all: BTreeSet<RestrictionId>,
     pub proposes: Proposes,
     pub successions: UniqueRelation<BlockId, Arc<Succession>>,
+    /// A projection of `configuration.layout`.
+    pub switch_layout: Arc<SwitchLayout>,
+    pub switches: Switches,
 }
 
 /// Returns the blocks that `restriction` covers with its effect, unless it has no block list.

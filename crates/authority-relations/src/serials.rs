@@ -7,16 +7,21 @@ use vumara_authority::{
 use crate::{relation::refuse_first, schema::Database};
 
 impl Database {
+    /// Returns `next_serial`, and increments its `number`.
+    pub fn allocate_serial(&mut self) -> Serial {
+        let serial = self.next_serial;
+        self.next_serial.number = serial.number.saturating_add(1);
+        serial
+    }
+
     /// Returns a creation with the next serial.
     pub fn allocate_creation(
         &mut self,
         session: Option<DispatcherSession>,
         is_reused: bool,
     ) -> Creation {
-        let serial = self.next_serial;
-        self.next_serial.number = serial.number.saturating_add(1);
         Creation {
-            serial,
+            serial: self.allocate_serial(),
             time_ms: self.time_ms,
             session,
             is_reused,

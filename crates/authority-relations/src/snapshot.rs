@@ -3,11 +3,14 @@
 use std::sync::Arc;
 
 use vumara_authority::{
-    BlockRecord, Configuration, Release, Removal, RestrictionRecord, Snapshot, Succession, Texts,
-    TrainId,
+    BlockRecord, Configuration, Release, Removal, RestrictionRecord, Snapshot, Succession,
+    SwitchRecord, Texts, TrainId,
 };
 
-use crate::schema::{Database, Observation};
+use crate::{
+    schema::{Database, Observation},
+    switches::SwitchLayout,
+};
 
 pub fn import_snapshot(configuration: &Configuration, snapshot: &Snapshot) -> Database {
     let time_ms = snapshot.batch_time_ms;
@@ -39,6 +42,8 @@ pub fn import_snapshot(configuration: &Configuration, snapshot: &Snapshot) -> Da
         stops_all: Default::default(),
         proposes: Default::default(),
         successions: Default::default(),
+        switch_layout: Arc::new(SwitchLayout::project_layout(&configuration.layout)),
+        switches: Default::default(),
     };
     let block_records = configuration.layout.blocks().zip(&snapshot.blocks);
     let observations = block_records.filter_map(|(block, record)| {
@@ -93,6 +98,9 @@ pub fn import_snapshot(configuration: &Configuration, snapshot: &Snapshot) -> Da
     database.fences.duration_ms = snapshot.fence_duration_ms;
     for fence in &snapshot.fences {
         database.fences.upsert(fence.block, fence.ends_at_ms);
+    }
+    for record in &snapshot.switches {
+        database.switches.import_record(record);
     }
     database
 }
@@ -163,6 +171,12 @@ pub fn export_snapshot(database: &Database) -> Snapshot {
         fences: layout
             .blocks()
             .filter_map(|block| database.fences.get(block))
+            .collect(),
+        switches: layout
+            .blocks()
+            .filter(|&block| database.switch_layout.has_switches(block))
+            .map(|block| database.select_switch_record(block))
+            .filter(|record| *record != SwitchRecord::new(record.block))
             .collect(),
     }
 }

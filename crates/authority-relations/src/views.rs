@@ -52,6 +52,14 @@ impl Database {
         self.select_detection(block, self.time_ms) == Detection::Clear
     }
 
+    /// Whether the newest report of `block` is clear, and is not dated after its last release.
+    pub fn is_reported_before_release(&self, block: BlockId) -> bool {
+        matches!(
+            (self.observed.get(block), self.released.get(block)),
+            (Some(Observation::Clear(date)), Some(release)) if date.to_ms() <= release.to_ms()
+        )
+    }
+
     /// Returns the least tuple of `covers` for `block` whose effect is at least `effect`.
     fn select_cover_from(&self, block: BlockId, effect: Effect) -> Option<(Effect, RestrictionId)> {
         let lower_bound = (effect, RestrictionId(0));
@@ -145,17 +153,22 @@ impl Database {
     pub fn select_commanded_obstacle(
         &self,
         requester: &Requester,
+        segment: SegmentId,
         block: BlockId,
     ) -> Option<Obstacle> {
         let train = requester.train;
         let leader = (requester.yield_order)
             .filter(|order| order.block == block)
             .map(|order| order.leader.unwrap_or(train));
+        let holder = leader.or_else(|| {
+            self.has_conflicting_clamp(segment, block)
+                .then_some(TrainId::CLAMP)
+        });
         self.select_closure(block, self.passages.get(train, block))
             .or(requester.stop)
             .or_else(|| self.select_block_stop(block))
             .map(|id| Obstacle::Closed { id })
-            .or(leader.map(|holder| Obstacle::Held { holder }))
+            .or(holder.map(|holder| Obstacle::Held { holder }))
     }
 
     /// Rule 7: the union of the seven obstacle relations, of which the first tuple counts.
@@ -176,14 +189,11 @@ impl Database {
         let is_unknown = detection == Detection::Unknown
             && passage.is_none()
             && !self.permits.contains(train, &block);
-        let is_awaiting_clear = matches!(
-            (detection, self.observed.get(block), self.released.get(block)),
-            (Detection::Clear, Some(Observation::Clear(date)), Some(release))
-                if date.to_ms() <= release.to_ms()
-        );
+        let is_awaiting_clear =
+            detection == Detection::Clear && self.is_reported_before_release(block);
         let obstacles = [
             (self.select_rival(train, segment, block)).map(|holder| Obstacle::Held { holder }),
-            self.select_commanded_obstacle(requester, block),
+            self.select_commanded_obstacle(requester, segment, block),
             is_occupied.then_some(Obstacle::Occupied),
             is_unknown.then_some(Obstacle::Unknown),
             is_awaiting_clear.then_some(Obstacle::AwaitingClear),
@@ -214,7 +224,7 @@ impl Database {
         Some(removal_wait_ms.saturating_sub(elapsed_ms))
     }
 
-    /// Rule 9: `holds` joined with `observed`, `covers`, `permits` and `passages`.
+    /// Rule 9: `holds` joined with `observed`, `covers`, `permits`, `passages` and `switches`.
     pub fn select_train_reply(
         &self,
         train: TrainId,
@@ -240,6 +250,7 @@ impl Database {
                 detection,
                 speed_limit_kmh: (self.select_speed_limit(block).into_iter())
                     .chain(ceiling_kmh)
+                    .chain(self.configuration.layout.segment_line_speed_kmh(segment))
                     .min(),
                 is_stopped: self.is_stopped(block),
                 is_on_sight: detection == Detection::Unknown
@@ -257,6 +268,9 @@ impl Database {
                     held_block.is_on_sight = true;
                 }
             }
+        }
+        if self.configuration.controls_switches {
+            unconfirmed_mask |= self.join_switch_proofs(train, judged_at_ms, &mut authority);
         }
         TrainReply {
             outcome,
