@@ -27,6 +27,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [frozen-rules](frozen-rules.md): why released rules are one frozen copy, and how their state is converted.
 - [voted-rules](voted-rules.md): why withheld blocks, changes and recoveries are events of the four implementations.
 - [serials](serials.md): which restriction or removal a delayed command means.
+- [switch-rules](switch-rules.md): the voted rules of switches, and what must change before control is turned on.
 - [wait-queue](wait-queue.md): the order in which waiting trains get track.
 - [diversity](diversity.md): why there are four implementations of the rules.
 - [crossing](crossing.md): how a client takes track in several areas, and which rules for claims starved trains.
@@ -54,6 +55,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [restart-time](restart-time.md): what delays a restarted replica's participation.
 - [repaired-replicas](repaired-replicas.md) †: the waits that followed a repair or a site's return.
 - [disaster-recovery](disaster-recovery.md) †: recovery after 3 or more logs are lost.
+- [fences](fences.md): why no block is clear for a while after a recovery.
 - [recovery-keys](recovery-keys.md): who signs a recovered epoch, how it reaches devices, and lost key generations.
 - [backups](backups.md): what a backup holds, and what a restore checks.
 - [recovery-manifest](recovery-manifest.md): why a recovered epoch has new keys and recorded ancestors.

@@ -254,6 +254,7 @@ impl Command {
                 | Self::ShowRestriction { .. }
                 | Self::ShowTrain { .. }
                 | Self::ShowTrainDetails { .. }
+                | Self::ShowSwitches { .. }
                 | Self::ShowBlock { .. }
         )
     }

@@ -1,0 +1,23 @@
+# Fences after a recovery
+
+## Problem
+
+Replicas that count as lost may only be cut off. With 2 liars among the survivors, 5 of the old epoch can go on granting to devices that have not heard of the new one.
+The manual told the operator to stop all 7 for good and to wait, which nobody can verify for a lost site.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| Wait only unless 5 old replicas have signed their stop | After 3 lost machines there are at most 4 signatures, so the special case would almost never apply. |
+| A sensor reports no `Clear` for a while after it adopts | The timer would be in both clients, would need storage across restarts, and would miss a sensor that gets the new cluster file by hand. |
+| Obstruct only extensions | The old epoch may have passed a block on that the recovered state still gives to its earlier holder. |
+| **A `Clear` is stored as `Disturbed` until a duration after the sensor's first report in the epoch** | Chosen. It needs no new reply, and covers held blocks. |
+
+The duration is in the recovery event and not derived from the parameters, because lost changes may have raised them. It is 130 s by default, which every recovery now costs, also one whose old epoch is dead.
+
+## What a second reading found
+
+A permit or passage of the old epoch needs no `Clear`, and an `Occupied` does not say which train it is. Fences cover neither. The hold does, so dispatchers check every train's position before they lift it.
