@@ -56,6 +56,7 @@ impl BitsetAuthority {
         (self.restrictions).replace_words(inheritance, &mut self.planes);
         self.retire_blocks(successions);
         self.inherit_fences(successions);
+        self.index_switches();
         self.expire_withholdings();
         Ok(())
     }
@@ -71,11 +72,12 @@ impl BitsetAuthority {
         })
     }
 
-    /// Deletes the expired clear reports, and raises each release to the latest expired time.
+    /// Deletes the expired clear reports and observations, and raises each release to the latest expired time.
     fn discard_expired_dates(&mut self) {
         let Some(expired_ms) = self.compute_oldest_fresh_date(self.time_ms).checked_sub(1) else {
             return;
         };
+        self.discard_observations(expired_ms);
         for block in (0..self.configuration.layout.block_count()).map(BlockId) {
             if self.clear_dates_ms[block.index()] <= expired_ms {
                 self.planes.set_bit(Plane::ReportedClear, block, false);

@@ -1,4 +1,4 @@
-//! Dispatcher commands (rules 13 to 26, and 30) and queries.
+//! Dispatcher commands (rules 13 to 26, 30 and 34) and queries.
 
 use crate::mask::{build_mask, build_prefix, iter_bits};
 use crate::passages::PassageOrder;
@@ -12,7 +12,7 @@ use vumara_authority::CommandRefusal as Refusal;
 use vumara_authority::{
     BlockId, Command, CommandHeader, CommandReply, Creation, Device, DispatcherId, MAX_PATH_LENGTH,
     MAX_RESTRICTION_BLOCK_COUNT, Restriction, RestrictionId, RestrictionKind, RestrictionRecord,
-    Texts, TrainDetails, TrainId, TrainStatus, YieldOrder,
+    SwitchPosition, Texts, TrainDetails, TrainId, TrainStatus, YieldOrder,
 };
 
 fn check_block_list(
@@ -172,6 +172,7 @@ impl BitsetAuthority {
             Command::RevokeKeys { device } => {
                 let is_known = match device {
                     Device::Sensor(block) => self.has_block(block),
+                    Device::Controller(block) => self.planes.get_bit(Plane::Switched, block),
                     Device::Train(train) => train.0 < self.configuration.train_count,
                     Device::Dispatcher(id) => id.0 < self.configuration.dispatcher_count,
                 };
@@ -206,6 +207,39 @@ impl BitsetAuthority {
                 self.get_train(train)?;
                 self.yield_orders.remove(train);
                 Ok(CommandReply::Applied)
+            }
+            Command::MoveSwitch {
+                block,
+                switch_index,
+                position_index,
+            } => {
+                let position = SwitchPosition {
+                    switch_index,
+                    position_index,
+                };
+                self.check_switch_move(block, position)?;
+                confirm(self, &|authority| {
+                    authority.issue_switch_command(block, vec![position]);
+                    CommandReply::Applied
+                })
+            }
+            Command::ClampSwitch {
+                block,
+                switch_index,
+                position_index,
+            } => {
+                self.check_switch(block, switch_index, position_index)?;
+                confirm(self, &|authority| {
+                    authority.set_clamp(block, switch_index, position_index);
+                    CommandReply::Applied
+                })
+            }
+            Command::ShowSwitches { block } => {
+                self.check_blocks(&[block], 1)?;
+                Ok(CommandReply::Switches {
+                    record: self.build_switch_record(block),
+                    controls_switches: self.configuration.controls_switches,
+                })
             }
             // A nested `WithSerial` cannot be decoded, and names no object.
             Command::WithSerial { .. } => Err(Refusal::UnknownRestriction),
@@ -285,6 +319,7 @@ impl BitsetAuthority {
             | Command::ShowRestriction { .. }
             | Command::ShowTrain { .. }
             | Command::ShowTrainDetails { .. }
+            | Command::ShowSwitches { .. }
             | Command::ShowBlock { .. } => true,
             _ => false,
         };

@@ -86,6 +86,7 @@ impl BitsetAuthority {
             (0, find_lowest(marks))
         };
         self.take_blocks(train, &blocks[..granted_count], get_rank);
+        self.command_granted_switches(segments, &blocks[..granted_count]);
         if granted_count > 0 || continued_number.is_none() || next_mark.is_none() {
             self.tickets.remove(train, &mut self.planes);
         }

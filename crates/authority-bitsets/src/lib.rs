@@ -19,6 +19,7 @@ mod requests;
 mod restrictions;
 mod serials;
 mod snapshot;
+mod switches;
 mod tickets;
 mod withholdings;
 mod yields;
@@ -29,12 +30,14 @@ use planes::{Plane, Planes};
 use restrictions::Restrictions;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use switches::Switches;
 use tickets::Tickets;
 use vumara_authority::{
     Authority, BlockId, ChangeConflict, Command, CommandHeader, CommandReply, Configuration,
     Creation, Detection, DispatcherId, MAX_PATH_LENGTH, Outcome, Passage, Recovery, Report,
-    Request, SegmentId, SensorState, Serial, Snapshot, Succession, Texts, TrainId, TrainRecord,
-    TrainReply, TrainStatus, Withholding, prefetch_value,
+    Request, SegmentId, SensorState, Serial, Snapshot, Succession, SwitchReply, SwitchReport,
+    SwitchReportHeader, Texts, TrainId, TrainRecord, TrainReply, TrainStatus, Withholding,
+    prefetch_value,
 };
 use withholdings::Withholdings;
 use yields::YieldOrders;
@@ -131,6 +134,7 @@ struct BitsetAuthority {
     withholdings: Arc<Withholdings>,
     tickets: Tickets,
     yield_orders: YieldOrders,
+    switches: Switches,
     /// Shared with clones until it changes.
     successions: Arc<BTreeMap<BlockId, Succession>>,
 }
@@ -192,6 +196,12 @@ impl BitsetAuthority {
         self.release_times_ms[block.index()] = time_ms;
     }
 
+    /// Whether the clear report of `block` is not dated after its last release (rule 8).
+    fn is_awaiting_clear(&self, block: BlockId) -> bool {
+        self.planes.get_bit(Plane::Released, block)
+            && self.clear_dates_ms[block.index()] <= self.release_times_ms[block.index()]
+    }
+
     fn get_speed_limit(&self, block: BlockId) -> Option<u16> {
         (self.planes.get_bit(Plane::Limited, block))
             .then(|| self.restrictions.find_speed_limit(block))?
@@ -227,6 +237,14 @@ impl Authority for BitsetAuthority {
                 self.delete_withholding(report.block);
             }
         }
+    }
+
+    fn apply_switch_report(
+        &mut self,
+        header: &SwitchReportHeader,
+        report: &SwitchReport,
+    ) -> SwitchReply {
+        self.run_switch_report(header, report)
     }
 
     fn apply_command(&mut self, header: &CommandHeader, command: &Command) -> CommandReply {

@@ -8,8 +8,10 @@ use vumara_authority::{Obstacle, RestrictionId, SegmentId, TrainId};
 /// The obstacles of up to 64 segments. The masks overlap, and the first one takes precedence.
 pub(crate) struct ObstacleMasks {
     pub(crate) rival: u64,
-    /// Obstacles 2 to 4: a closure, a stop or a yield order.
+    /// Obstacles 2 to 4: a closure, a stop, a yield order or a clamp.
     pub(crate) restricted: u64,
+    /// The segments that need another position of a clamped switch.
+    clamped: u64,
     pub(crate) occupied: u64,
     unknown: u64,
     pub(crate) awaiting_clear: u64,
@@ -67,17 +69,18 @@ impl BitsetAuthority {
         let yielded = (self.yield_orders.find_order(train)).map_or(0, |order| {
             build_mask(&blocks, |block| *block == order.block)
         });
+        let clamped = self.gather_clamped(segments, &blocks, |needed, clamp| needed != clamp);
         let claimed = gather_plane(Plane::Held) | gather_plane(Plane::Withheld);
         ObstacleMasks {
             rival: filter_bits(claimed, |index| {
                 self.find_rival(train, segments[index]).is_some()
             }),
-            restricted: closed | stopped | yielded,
+            restricted: closed | stopped | yielded | clamped,
+            clamped,
             occupied: detection.occupied & without_passage,
             unknown: detection.unknown() & without_passage & !record.gather_permitted(&blocks),
-            awaiting_clear: filter_bits(detection.clear & gather_plane(Plane::Released), |index| {
-                let index = blocks[index].index();
-                self.clear_dates_ms[index] <= self.release_times_ms[index]
+            awaiting_clear: filter_bits(detection.clear, |index| {
+                self.is_awaiting_clear(blocks[index])
             }),
         }
     }
@@ -103,6 +106,10 @@ impl BitsetAuthority {
         {
             Obstacle::Held {
                 holder: order.leader.unwrap_or(train),
+            }
+        } else if has_bit(masks.clamped, index) {
+            Obstacle::Held {
+                holder: TrainId::CLAMP,
             }
         } else if has_bit(masks.occupied, index) {
             Obstacle::Occupied

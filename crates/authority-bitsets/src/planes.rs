@@ -22,6 +22,10 @@ pub(crate) enum Plane {
     Fenced,
     /// Meaningful where `Fenced` is set: the fence has an end.
     FenceEnding,
+    /// The block exists and has switches.
+    Switched,
+    /// A switch of the block is clamped.
+    Clamped,
     Retired,
 }
 

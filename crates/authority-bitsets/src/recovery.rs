@@ -9,6 +9,7 @@ impl BitsetAuthority {
         self.next_serial.epoch = recovery.epoch;
         self.proposals.iter_mut().for_each(BTreeMap::clear);
         self.min_command_ms = self.time_ms.saturating_add(1);
+        self.recover_switches(recovery.may_have_lost_answers);
         self.fence_all_blocks(recovery.fence_duration_ms);
         let mut stops = vec![(Restriction::StopAll, Recovery::STOP_REASON)];
         for train in (0..self.configuration.train_count).map(TrainId) {

@@ -5,13 +5,18 @@ use crate::mask::{build_mask, build_prefix, filter_bits, find_lowest, has_bit, i
 use crate::planes::Plane;
 use crate::{BitsetAuthority, PathBlocks};
 use vumara_authority::{
-    AuthorityEnd, BlockId, HeldBlock, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, Outcome, Request,
-    RequestRefusal, SegmentId, TrainId, TrainReply, TrainStatus,
+    AuthorityEnd, BlockId, CLAMP_SPEED_KMH, HeldBlock, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH,
+    Outcome, Request, RequestRefusal, SegmentId, TrainId, TrainReply, TrainStatus,
 };
 
 /// Refuses with the lowest index in `failures`, if there is one.
 fn refuse_lowest(failures: u64, refuse: fn(u8) -> RequestRefusal) -> Result<(), RequestRefusal> {
     find_lowest(failures).map_or(Ok(()), |index| Err(refuse(index)))
+}
+
+/// The lower of two speed limits, where `None` is no limit.
+fn select_lower_limit(left_kmh: Option<u16>, right_kmh: Option<u16>) -> Option<u16> {
+    left_kmh.into_iter().chain(right_kmh).min()
 }
 
 impl BitsetAuthority {
@@ -39,6 +44,7 @@ impl BitsetAuthority {
             self.check_registration(train, path, &blocks)?;
             self.tickets.remove(train, &mut self.planes);
             self.register_train(train, path);
+            self.cancel_switch_movements(&blocks);
             return Ok(AuthorityEnd::PathEnd);
         };
         if path.is_empty() {
@@ -170,30 +176,49 @@ impl BitsetAuthority {
     ) -> TrainReply {
         let record = &self.trains[train.0 as usize];
         let blocks = self.list_blocks(&record.path);
-        let detection = self.detect_blocks(&blocks, judged_ms);
-        let unconfirmed_mask =
+        let mut detection = self.detect_blocks(&blocks, judged_ms);
+        let mut unconfirmed_mask =
             filter_bits(detection.unknown() & build_prefix(blocks.len()), |index| {
                 self.is_clear_at_batch_time(blocks[index])
             });
-        let stopped = self.planes.gather_mask(Plane::Stopped, &blocks);
+        let mut stopped = self.planes.gather_mask(Plane::Stopped, &blocks);
         let passages = record.gather_passages(&blocks, |_| true);
         let permitted = record.gather_permitted(&blocks);
+        let unproven = filter_bits(self.gather_controlled(&blocks), |index| {
+            !self.is_proven(record.path[index], blocks[index], judged_ms)
+        });
+        let unconfirmed_switches = filter_bits(unproven & !(passages | permitted), |index| {
+            self.is_clear_at_batch_time(blocks[index])
+                && self.is_proven(record.path[index], blocks[index], self.time_ms)
+        });
+        stopped |= unproven & !unconfirmed_switches;
+        unconfirmed_mask |= unconfirmed_switches;
+        detection.clear &= !unconfirmed_switches;
         let on_sight = (detection.unknown() & permitted) | passages;
         let permit_ceilings = permitted & detection.occupied;
         let describe_block = |(index, segment): (usize, &SegmentId)| HeldBlock {
             segment: *segment,
             detection: detection.get_detection(index),
-            speed_limit_kmh: self.get_speed_limit(blocks[index]),
+            speed_limit_kmh: select_lower_limit(
+                self.get_speed_limit(blocks[index]),
+                self.configuration.layout.segment_line_speed_kmh(*segment),
+            ),
             is_stopped: has_bit(stopped, index),
             is_on_sight: has_bit(on_sight, index),
         };
         let mut authority: Vec<_> = record.path.iter().enumerate().map(describe_block).collect();
+        let mut apply_ceiling = |index: usize, ceiling_kmh| {
+            let limit_kmh = &mut authority[index].speed_limit_kmh;
+            *limit_kmh = select_lower_limit(*limit_kmh, Some(ceiling_kmh));
+        };
+        for index in iter_bits(self.gather_clamped(&record.path, &blocks, |_, _| true)) {
+            apply_ceiling(index, CLAMP_SPEED_KMH);
+        }
         for index in iter_bits(passages | permit_ceilings) {
             let ceiling_kmh = record
                 .find_passage(blocks[index])
                 .map_or(MAX_PASSAGE_SPEED_KMH, |passage| passage.speed_kmh);
-            let limit_kmh = &mut authority[index].speed_limit_kmh;
-            *limit_kmh = Some(ceiling_kmh.min(limit_kmh.unwrap_or(u16::MAX)));
+            apply_ceiling(index, ceiling_kmh);
         }
         TrainReply {
             outcome,

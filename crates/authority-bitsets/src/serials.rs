@@ -27,15 +27,19 @@ pub(crate) fn matches_creation(
 }
 
 impl BitsetAuthority {
+    pub(crate) fn issue_serial(&mut self) -> Serial {
+        let serial = self.next_serial;
+        self.next_serial.number = serial.number.saturating_add(1);
+        serial
+    }
+
     pub(crate) fn issue_creation(
         &mut self,
         session: Option<DispatcherSession>,
         is_reused: bool,
     ) -> Creation {
-        let serial = self.next_serial;
-        self.next_serial.number = serial.number.saturating_add(1);
         Creation {
-            serial,
+            serial: self.issue_serial(),
             time_ms: self.time_ms,
             session,
             is_reused,

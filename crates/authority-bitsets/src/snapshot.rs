@@ -36,6 +36,7 @@ pub fn restore(configuration: &Configuration, snapshot: &Snapshot) -> Box<dyn Au
         withholdings: Default::default(),
         tickets: Default::default(),
         yield_orders: Default::default(),
+        switches: Default::default(),
         successions: Arc::new(
             (snapshot.successions.iter())
                 .map(|it| (it.retired, it.clone()))
@@ -75,6 +76,7 @@ pub fn restore(configuration: &Configuration, snapshot: &Snapshot) -> Box<dyn Au
     for succession in &snapshot.successions {
         (authority.planes).set_bit(Plane::Retired, succession.retired, true);
     }
+    authority.restore_switches(&snapshot.switches);
     for &bucket in &snapshot.lifted_buckets {
         authority.add_lifted_bucket(bucket.into());
     }
@@ -132,7 +134,7 @@ impl BitsetAuthority {
             .filter(|(.., expires_at_ms)| *expires_at_ms >= self.time_ms)
     }
 
-    fn iter_plane(&self, plane: Plane) -> impl Iterator<Item = usize> {
+    pub(crate) fn iter_plane(&self, plane: Plane) -> impl Iterator<Item = usize> {
         (0..self.owners.len().div_ceil(64)).flat_map(move |index| {
             iter_bits(self.planes.get_word(plane, index)).map(move |bit| index * 64 + bit)
         })
@@ -194,6 +196,7 @@ impl BitsetAuthority {
             yield_orders: self.yield_orders.list_orders(),
             successions: self.successions.values().cloned().collect(),
             fence_duration_ms: self.fence_duration_ms,
+            switches: self.export_switches(),
             fences: (self.iter_plane(Plane::Fenced))
                 .map(|index| self.get_fence(BlockId(index as u32)))
                 .collect(),
