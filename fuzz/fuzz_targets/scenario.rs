@@ -9,7 +9,7 @@ mod scenario;
 
 use std::sync::LazyLock;
 
-use scenario::{Scenario, expand_faults};
+use scenario::{Scenario, expand_area_faults};
 use vumara_config::{ClusterConfig, Visibility, read_toml};
 use vumara_fuzz::{create_directory, fixture, write_file};
 use vumara_protocol::ReplicaId;
@@ -41,7 +41,7 @@ fn run_input(data: &[u8]) {
         fault.parse_behaviour().unwrap();
         fault.get_delay();
     }
-    for occurrence in expand_faults(&scenario, &CLUSTER_CONFIG.replicas) {
+    for occurrence in expand_area_faults(&scenario, 0, &CLUSTER_CONFIG.replicas) {
         let end_s = occurrence.end_s.unwrap_or(occurrence.start_s);
         assert!(0.0 <= occurrence.start_s && occurrence.start_s <= end_s && end_s.is_finite());
     }

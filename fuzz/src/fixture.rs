@@ -32,7 +32,7 @@ pub static CONFIGURATION: LazyLock<Configuration> = LazyLock::new(|| Configurati
     train_count: ROSTER.train_count,
     dispatcher_count: ROSTER.dispatcher_count,
     guest_dispatchers: Vec::new(),
-controls_switches: false,
+    controls_switches: false,
 });
 pub static GENESIS: LazyLock<Arc<SnapshotImage>> =
     LazyLock::new(|| create_genesis(&CONFIGURATION).into());
