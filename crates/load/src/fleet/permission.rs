@@ -76,7 +76,7 @@ impl Fleet {
             (held_blocks.get(end_index.saturating_sub(permitted.len())..end_index)).unwrap_or(&[]);
         let impediment = match occupied_segment {
             Some(segment) if segments.get(end_index) == Some(&segment) => Impediment::Stop,
-            _ => self.find_impediment(&reply, end_index),
+            _ => self.find_impediment(train, &reply, end_index),
         };
         (self.handovers).handle_permission(now, train, &held_blocks, permitted_blocks, impediment);
         self.stops.handle_permission(now, train, permitted_blocks);
@@ -85,7 +85,7 @@ impl Fleet {
 
     /// `end_index` is the end of the permitted blocks within the authority of `reply`. An `Unknown`
     /// block is no impediment, since a late report is the service's delay.
-    fn find_impediment(&self, reply: &TrainReply, end_index: usize) -> Impediment {
+    fn find_impediment(&self, train: u32, reply: &TrainReply, end_index: usize) -> Impediment {
         let is_occupied_ahead = end_index > 0
             && (reply.authority.get(end_index))
                 .is_some_and(|it| it.detection == Detection::Occupied);
@@ -102,8 +102,9 @@ impl Fleet {
         };
         match obstacle {
             Obstacle::Closed { .. } => Impediment::Block(block),
+            // A yield order without a leader names the train itself.
             Obstacle::Held { holder }
-                if self.handovers.get_last_holder(block) != Some(holder.0) =>
+                if holder.0 == train || self.handovers.get_last_holder(block) != Some(holder.0) =>
             {
                 Impediment::Block(block)
             }
