@@ -1,1 +1,16 @@
-"""A second history checker, written from the documents alone. See docs/guarantees.md."""
+"""A second history checker, written from the documents alone. See docs/history.md.
+
+It shares no code with the system or its clients. It verifies every signature, rebuilds the total
+order, and checks each answer against what preceded it. `pytest checker` seeds violations of every
+kind, and builds the harness with Cargo.
+
+Beyond the limits of any history:
+
+- It refuses a history that does not start at genesis, or has unrecorded devices other than those
+  that `--unregistered-trains` and `--operators` admit.
+- It checks the grants of an unanswered request only for exclusion.
+- Of the replies to dispatchers it checks which restrictions and passages exist, and the second
+  dispatcher. It does not check other refusals, expiry, the confirmation window, layouts,
+  `is_in_force`, `ShowTrainDetails` beyond its serial, or that a permit is used up.
+- It does not check whether a ticket that a reply names was due and older.
+"""

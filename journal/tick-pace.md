@@ -47,3 +47,7 @@ At 1x direct with trains in real time, the process took 0.71 cores at a median w
 
 On a quiet 32-core machine, in 3 runs: 0.06 to 0.07 cores when idle. At 1x direct it was 0.89 to 0.96, and 0.77 to 0.82 with trains in real time, so **the target of 0.65 is missed.** The median waits were
 9.3, 10.0 and 11.3 ms, the last on a starved host.
+
+## The first inputs after an idle period
+
+They see an I of 32 ms, which makes the bound on the wait 57 ms on one site and 136 ms on four.

@@ -35,7 +35,7 @@ fn derive_seed(name: &str) -> u64 {
     }
 }
 
-/// Recomputes the checksums that `docs/storage.md` describes. Sectors without a tag stay unwritten.
+/// Recomputes the checksums that `vumara_storage` describes. Sectors without a tag stay unwritten.
 fn seal_file(index: usize, bytes: &mut [u8]) {
     if index < SEGMENT_COUNT {
         for (position, sector) in (2 * index as u64..).zip(bytes.as_chunks_mut::<SECTOR_BYTES>().0)

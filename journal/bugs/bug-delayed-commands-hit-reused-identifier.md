@@ -5,7 +5,7 @@
   The two commands then lifted that stop. With `permit-passage --closure N`, they admitted a train into the new closure.
 - **Cause:** `Lift` deleted only stored proposals, and nothing compared a command's date with the restriction's. `CompleteRemoval` and
   `ReinstateTrain` could reach a later removal of their train in the same way.
-- **Fix:** [Rule 24](../../docs/authority-rules.md#24-reused-identifiers), in execution, which knows heights and sessions. Both history checkers test it. Rejected:
+- **Fix:** [Rule 24](../../docs/authority-rules.md#24-serials), in execution, which knows heights and sessions. Both history checkers test it. Rejected:
   - Comparing every command with its object's creation: a prompt command's date is up to 1 s old, or 7 s with a client of 0.1.0, so an ordinary lift would fail.
   - Refusing a recently lifted identifier: that would refuse a stop order.
   - Dating a command by its session's previous one: in `lift 40 41`, the second command follows the stall, and only its reference height shows its age.

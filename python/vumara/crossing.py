@@ -1,4 +1,4 @@
-"""Divides a path among areas, and joins their answers, as in docs/crossing.md.
+"""Divides a path among areas, and joins their answers, as in docs/protocol.md.
 
 This module performs no I/O.
 """

@@ -3,6 +3,11 @@
 //! Each owner's readings show from which logical time on it has run for at most one confirmation
 //! window. Earlier dates have expired for that owner, and they expire once they have for 3. So 2 faulty
 //! owners expire nothing, and the 3 correct ones that any quorum has cannot be outvoted.
+//!
+//! An owner that has restarted since a date, or has counted the window and 2 s, has expired it.
+//! With one restart, 2 faulty owners therefore cost the dispatchers one repetition. A confirmation
+//! reaches a correct replica at most 6 s after the window of its proposal. Above 60 s, a 64th of
+//! the excess is added.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::VecDeque;

@@ -13,6 +13,10 @@
 //!
 //! A replica signs `t + WINDOW_TICKS` only after it has applied `t`, or 5 replicas have synced it. So
 //! 5 correct replicas can always make one of the two statements, or let each other skip `t`.
+//!
+//! The first kind is in every heartbeat, so only a replica that is about 100 ticks behind waits,
+//! for a round trip per 32 ticks. A starting replica makes it once 4 peers have shown its
+//! statements, and makes none while it lacks its vote history.
 
 use crate::Micros;
 use crate::live_votes::{LiveVotes, VoteId};

@@ -3,6 +3,14 @@
 //! Execution expires a proposal once 3 clocks show that its window has passed. The first ticks after
 //! an outage can still consist of sets from before it, so an owner states a stall until it has
 //! applied recent readings of 5 replicas, of which 3 are correct.
+//!
+//! Each set has a reading of a monotonic clock that counts pauses and suspensions. A process starts
+//! it at a random value, so a restart reads as a very long time. A batch with a command, and the
+//! last of a period, has each owner's newest reading. A reading is recent for 3 s.
+//!
+//! If 3 sets of a tick state a stall, the clock of each of them that lists a command expires dates
+//! by itself, for the rest of the period. If fewer do, their commands do not count, and are listed
+//! again.
 
 use crate::message::InputSet;
 use crate::timing::MAX_ORDERED_READING_AGE;

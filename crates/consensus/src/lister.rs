@@ -1,4 +1,30 @@
 //! Decides which inputs this replica lists in each tick, and lists them again if they did not count.
+//!
+//! An owner lists an input again if its set was excluded or another open of the device replaced it,
+//! and for 500 ms if periods end without 2 other listings. A resend adds a period.
+//!
+//! # Under load
+//!
+//! - **From 200,000 devices on:** Only 3 caught-up owners list an unchanged report at once, and 5 a
+//!   request or a changed report. Two more do if it is not final half a latency after their tick,
+//!   and then the rest.
+//! - **Backlog:** A replica has room for as many inputs as it completes in 350 ms, and at least
+//!   32,768, or up to 3 times that if its syncs are slow. Unchanged reports wait in order of
+//!   arrival, and all owners list up to the arrival time for which 5 have room, so their listings
+//!   match. Other inputs go first: commands, changed reports and requests, each with a share of the
+//!   set.
+//! - **Saturation:** Over the first 350 ms of a backlog, the tick interval rises to 32 ms, as far as the sets stay
+//!   under 75% of their limit. From then on the hop bound falls over about 2.5 s instead of at once. Both end
+//!   within 1 s of the backlog, and when a tick has waited 1 s.
+//! - **Overload:** 1 s of backlog raises an alarm. Where reports are shared, only 5 owners
+//!   list a command at once, and a device that reaches 3 replicas can wait over 1 s.
+//! - **Shedding:** Once a report has waited 650 ms in an overload, the waiting unchanged reports are
+//!   set aside until a set has room, for at most 2 s, unless the sensor lost its previous one. From
+//!   then until both the saturation and the backlog end, the overload lasts and receipts throttle
+//!   the sensors. That keeps the queue at 100 to 500 ms, so only devices that ignore receipts cause
+//!   further shedding.
+//! - **Padding:** A set over 4 times the recent third largest, plus 1,024 inputs or 32 KB, is
+//!   echoed as absent. Correct owners stay within half of that factor, in inputs and in bytes.
 
 use crate::flow::Throttle;
 use crate::ledger::AppliedTick;

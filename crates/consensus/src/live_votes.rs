@@ -4,6 +4,10 @@
 //! **A value that a replica has not computed itself is believed only if a quorum of votes for it is
 //! live at one instant.** A vote is live until `VOTE_LIFETIME` after a challenge that it answers, so
 //! neither a delay in the network nor a pause of the recipient extends it.
+//!
+//! Each heartbeat names its sender's votes and returns the recipient's last challenge. The votes
+//! count until the next heartbeat, for at most 150 ms after the arrival and 1 s after the
+//! challenge. A statement about a tick that completes no quorum is dropped after 1 s.
 
 use crate::Micros;
 use crate::timing::VOTE_LIFETIME;

@@ -3,6 +3,18 @@
 //! Some windows are counted in ticks: a rejoin, the activation of a key, and the time for which a
 //! repaired liar counts as faulty. While one may be open, ticks run at the minimum interval. Faulty
 //! replicas can cause that, which only costs processor time. They cannot lengthen the interval.
+//!
+//! - By default the minimum is 2 ms. It applies while a replica is starting, for 192 ticks after
+//!   one falls silent or returns, from a key's replacement until 2,048 ticks after it counts, and
+//!   while an upgrade is scheduled.
+//! - Otherwise the interval is 8 ms if an input was listed or ordered in the last 3 s. Above 80,000
+//!   inputs a second in the replica's sets, it is 1 ms per 10,000, up to 24 ms. Reads of the device
+//!   sockets are then that interval less 8 ms apart.
+//! - An idle cluster has an interval of 32 ms.
+//!
+//! The pace is at most a 64th of the checkpoint interval, and changes over 100 to 1,000 ms so that
+//! the clocks stay in step. Logical time advances only with batches, so about every 128 ms the
+//! owners request one even without inputs.
 
 use crate::timing::{IDLE_TIMEOUT, MAX_LEAD_TICKS, PERIOD_TICKS, WINDOW_TICKS};
 use crate::{MILLISECOND, Micros, Settings};

@@ -1,4 +1,16 @@
 //! What a replica knows about each peer, and the work that each may cause.
+//!
+//! # Limits per peer
+//!
+//! - **Ticks:** Up to 64 past the last decided one, with one set and 24 unverified statements each.
+//!   A signature is verified only when it can complete a quorum.
+//! - **Sets:** 16 bytes per device per second, and at least 8 MiB/s. Each held set is passed on
+//!   once outside the budgets.
+//! - **Repairs:** 4 bytes per device per second, and at least 2 MiB/s
+//! - **Batches and snapshots:** 16 bytes per device per second, and at least 2 MiB/s. They may peak
+//!   at 6 times that, up to `serving_bytes_per_s`.
+//! - **Other signatures:** 500 a second
+//! - **A message that no correct replica sends:** The peer is ignored for 100 ms.
 
 use crate::clocks::WallClock;
 use crate::message::Heartbeat;

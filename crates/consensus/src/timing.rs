@@ -2,6 +2,28 @@
 //! `MAX_OPEN_TICKS`, `PERIOD_TICKS` and `FIRST_TICK` must be equal on all replicas, that
 //! `VOTE_LIFETIME` bounds how long a repaired replica counts as faulty, and that
 //! `MAX_ORDERED_READING_AGE` bounds how late a proposal expires.
+//!
+//! # Values that adapt
+//!
+//! Values from peers are ranked, so they lie between those of correct replicas. Δ is the hop bound,
+//! I the tick interval and T a tick's start.
+//!
+//! - **Δ:** 5 ms plus 3/4 of a high quantile of the round trip to the fourth nearest peer; the
+//!   third highest among the replicas, if that is more. Heartbeats queue behind sets. Exclusions
+//!   raise a replica's value toward its farthest peer's, once per latency.
+//! - **I:** The pace, or if that is more a tenth of a tick's latency or of the ticks whose batches
+//!   wait for execution, up to 32 ms, or up to 9 ms for a distant peer; the midpoint of the third
+//!   highest and third lowest among the replicas. Beyond 24 open ticks it doubles every 2.
+//! - **Heartbeats:** Every 10 ms, or in the packets of sets if the pace is 7.5 to 10 ms. An idle
+//!   cluster has one per tick.
+//! - **Tick clock:** With each heartbeat it moves halfway to the midpoint of the third highest and
+//!   third lowest clocks. A replica with a longer Δ sends sets earlier, and echoes by the third
+//!   lowest that the replicas state to wait for, since liars can tell each another bound.
+//! - **T:** The fifth earliest sending time among the sets that arrived. The first two deadlines
+//!   are at least Δ/4 after the fifth set or echo.
+//!
+//! Faulty replicas can raise I to 9 ms. They cannot raise Δ, but on unequal links can lower it by
+//! claiming to be near, until exclusions raise it again.
 
 use crate::{MILLISECOND, Micros, SECOND};
 pub use vumara_protocol::PERIOD_TICKS;

@@ -1,5 +1,5 @@
 //! Turns a train's path through a network into requests to its areas, and joins their replies into one
-//! permission. `docs/crossing.md` is the specification. Sessions, votes and lifetimes are the client's.
+//! permission. `docs/protocol.md` is the specification. Sessions, votes and lifetimes are the client's.
 
 mod area;
 mod permission;

@@ -1,4 +1,30 @@
 //! The JSON Lines form of a history, for checkers in other languages.
+//!
+//! Each line is an object with a `type`: one `header`, each `block`, each `stream` followed by its
+//! events, and `end`. Byte strings are hexadecimal, integers go up to 2^64 - 1, and a range is
+//! `{"start", "end"}` without its end. Unexplained fields are those of the protocol, with `kind`
+//! and `outcome` in snake case.
+//!
+//! - `header`: `version` (3), `cluster_id`, `epoch` at the start, `public_keys`, `roster`, the
+//!   initial `parameters`, `starts_at_genesis`, the ranges `unrecorded_devices` and
+//!   `excluded_intervals`, `deadline_us` or `null`, `recoveries`, `stream_count`, `initial_roster`,
+//!   the initial `guest_dispatchers` and `entering_segments` (those whose entry is a border),
+//!   `line_speeds` as pairs of segment and km/h, and `changes`: links, each with its
+//!   `entering_segments` and `line_speeds`, and `replacements` of `{"retired_blocks",
+//!   "added_blocks"}`
+//! - `block`: `id`, and `segments` of `{"id", "entry", "exit"}`. Segment `b` follows `a` if `a.exit
+//!   == b.entry`. A retired block has `retired_height`, the last height at which it exists.
+//! - `stream`: `index`, `epoch`, `clock_uncertainty_us`, `end_us`. With uncertainties `u` and `v`,
+//!   an answer certainly preceded an input if `received_us + u < sent_us - v`.
+//! - `input`: `device`, `generation`, `kind`, `value`, `session`, `sequence`, `reference_height`,
+//!   `payload`, `scheduled_us`, and the first `sent_us`
+//! - `acknowledgement`: `device`, `generation`, `input_session`, `sequence` and an open's `nonce`
+//!   name the input. `outcome`, `session`, `height`, `batch_time_ms`, and the third `received_us`.
+//! - `certificate`: `received_us`, `proofs` of `{"replica", "signature", "path"}`, and `answer`:
+//!   `device`, `input_digest`, `outcome`, `session`, `height`, `batch_time_ms`, `decision`
+//!
+//! A batch executes at most one open and one other input per device. Heights that no answer names
+//! may exist.
 
 use crate::{CheckOptions, Event, History, HistoryError, RecordedChange};
 use rayon::prelude::*;

@@ -1,4 +1,9 @@
 //! Files that are replaced atomically: `payload`, then a trailer of format version and checksum.
+//!
+//! The metadata, manifest and snapshots are replaced atomically, and end with `VMRA`, the format
+//! version (u32) and an XXH3-128 checksum. An older directory gets the current version before its
+//! first new set or batch, and older programs then refuse it. Checksums detect accidents. What
+//! comes from peers is verified against signatures.
 
 use std::io;
 use std::path::PathBuf;

@@ -1,5 +1,5 @@
 //! A replica's durable state, as opaque bytes: a locked data directory that holds a write-ahead
-//! log and snapshots. `docs/storage.md` describes the formats.
+//! log and snapshots. `docs/storage.md` lists the files, and `envelope` and `log::sector` their formats.
 //!
 //! Only [`DataDirectory::initialize`] creates a log that counts as intact without having been
 //! written by a running replica. An empty directory is reported as [`LogState::Lost`].

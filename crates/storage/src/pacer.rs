@@ -1,5 +1,15 @@
 //! Spaces out the syncs of snapshots and segment maintenance on a slow disk, so that no request
 //! waits for several of them. `journal/slow-disks.md` has the measurements.
+//!
+//! On a virtual disk with ext4, a log sync takes about 3 device operations, and a write-back 1.
+//! Syncing a new file or a directory commits the file system's journal, which takes about 9. At 1x
+//! a checkpoint needs 2 such commits, pruning 2, the archive 1, and a new segment 3. A start needs
+//! 2, and reads every segment.
+//!
+//! So once the average log sync exceeds 5 ms, each commit waits for 1 s after the previous one, or
+//! until the log has written 512 KiB, unless the log has no spare segment. A checkpoint then takes
+//! at least 1.4 s longer. Each log sync serves all waiting votes on its own thread, so a slow disk
+//! delays votes but no timer.
 
 use std::time::{Duration, Instant};
 

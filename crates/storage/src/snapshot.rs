@@ -1,3 +1,11 @@
+//! Snapshot files and their pruning.
+//!
+//! So that log syncs never queue behind much of a snapshot, each MiB is passed to the device before
+//! the next is written, and every 4 MiB are synced. Once 5 replicas, including this one, have
+//! synced a checkpoint, older snapshots are deleted. Earlier segments are recycled once the archive
+//! has also synced their batches, unless it is disabled, has failed, has hung for 30 s, or lags by
+//! more than the replica keeps in memory.
+
 use std::sync::Arc;
 
 use crate::envelope::Volume;

@@ -1,4 +1,4 @@
-//! Trains whose paths run through several areas. `docs/crossing.md` is the specification.
+//! Trains whose paths run through several areas. `docs/protocol.md` is the specification.
 
 mod blocking;
 mod config;

@@ -1,4 +1,26 @@
 //! From final batches to executed state: the chain, execution, checkpoints and catching up.
+//!
+//! **Finality.** A replica signs each period's last batch once its disk holds everything before it.
+//! Five signatures prove that batch and, by the hash chain, its ancestors, to observers and
+//! returning replicas. The batch of every 16th tick gets such a certificate too, which only
+//! observers use.
+//!
+//! **Checkpoints.** At the first period's end in every 8 s, and within 512 ticks of a key proposal,
+//! a replica copies its state. Another thread syncs the copy, and then the replica signs its root.
+//! Three signatures certify a checkpoint, and five allow pruning the log. A replica whose root
+//! differs stops answering, and restores its state. It serves its stable snapshot and its 3 newest,
+//! also after a restart or a replacement of its key. A new key's link gets its certificate only
+//! once that key counts. Until then a returning replica cannot hear its owner. Peers then also
+//! serve the stable checkpoint's signatures, and 4 of those with 2 live votes certify it.
+//! Certificates of ticks whose keys are unknown can fail repeatedly, so they have their own budget
+//! of 500 signatures a second per peer, and cannot displace votes or other certificates.
+//!
+//! **Catching up.** A replica that is behind continues from the newest proven batch, and fetches
+//! the gap from all peers at once, verified by digest. It asks the next peer after a round trip and
+//! 50 ms, and has at most 2 requests at each. If the gap exceeds a checkpoint interval, or a
+//! restore is faster, it fetches the certified snapshot and verifies each 64 KiB chunk. It keeps to
+//! that snapshot through pauses of up to 2 s, and each peer holds it meanwhile. It spends at most a
+//! fifth of the time on optional transfers, and starts at most one a second.
 
 mod catch_up;
 pub(crate) mod chain;

@@ -4,6 +4,15 @@
 //! correct replica received it. Listings are forgotten at the end of each period. A replica can
 //! therefore continue from any period's last batch, and an input that 5 correct replicas list still
 //! has 3 listings on one side of that end.
+//!
+//! An epoch's first batch needs 5 sets, unless 2,048 ticks have passed without one. An epoch that
+//! began under version 1 always needs them (see `first_batch_budget`), and a late replica skips the
+//! ticks that 3 peers have applied.
+//!
+//! A set and a batch state their version. A batch has the highest version of the sets that formed
+//! it, and a program rejects later ones. So the ticks that were open when a release before 0.4.0
+//! stopped give the same batches, and all replicas switch their rules at the first batch of the new
+//! version. Later upgrades leave no tick open.
 
 mod listings;
 mod statements;

@@ -4,6 +4,14 @@
 //! until T+2Δ, and votes no in ballot 1 at T+3Δ. These are the 3 rounds of the signed-message
 //! generals algorithm for 2 traitors, so all correct replicas vote alike while messages are timely.
 //! The ballots of [`crate::agreement`] keep the result safe when they are not.
+//!
+//! # Split ballots
+//!
+//! If messages are late or lost, ballots may split. A late notarization still counts if under 2
+//! echoes differ, or 3 replicas voted yes. On any 5 votes a replica enters the next ballot, passes
+//! its evidence on, and votes no after 2Δ. From ballot 4 on it follows a rotating coordinator, or
+//! its own evidence if that one is silent. After 3 coordinators the timeouts double. What a tick
+//! lacks after 4Δ, or 2Δ without 5 echoes, is requested from all peers every Δ + 10 ms.
 
 mod repair;
 mod sets;

@@ -2,6 +2,18 @@
 //!
 //! The lineage of an epoch has its own streams, and those of earlier epochs up to the last batch
 //! that it has kept.
+//!
+//! Heights continue through an upgrade, so every check applies across it. A recovery begins an
+//! epoch, while the old one may only be cut off. So a client begins a new stream when it adopts an
+//! epoch. Each epoch is checked as one order, together with the earlier answers up to its
+//! `last_kept_height`, and with the recovery's stops and withdrawals as commands. These checks
+//! connect the epochs:
+//!
+//! - `certificate`: A signature of another epoch than the stream's
+//! - `durability`: An answer above `last_kept_height`, unless the recovery said that answers may be
+//!   lost
+//! - `exclusion`: A block that two epochs permit to different trains at one real time, or that the
+//!   new one permits within `report_max_age_ms + removal_wait_ms` of its sensor's first report
 
 use super::report::{Reception, Subject, ViolationCollector};
 use super::{CheckOptions, Promise};

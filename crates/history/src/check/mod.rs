@@ -1,6 +1,89 @@
 //! The checker. It never executes the movement-authority rules: it works out from the answers what
 //! was certainly and what was possibly true at each position of the order, and tests each answer
 //! against that. An answer is a violation only if no execution of the unanswered inputs explains it.
+//!
+//! A batch was decided after its inputs were sent and before its answers arrived, which bounds real
+//! durations without any replica's clock.
+//!
+//! # Violations by promise
+//!
+//! - `certificate`: Fewer than 3 distinct valid signatures, or an answer that names no input
+//! - `order`: One height with two batch times. An input executed at or below a height that a client
+//!   had seen before it was sent, or out of version order.
+//! - `exclusion`: Two holders of one block, also by reservation. A removal while the train may move
+//!   in real time. A withheld block that is granted, shown as free, or taken in another position,
+//!   within `removal_wait_ms` of the open.
+//! - `durability`: A lost block, restriction, permit, passage, name, reason, removal, serial, yield
+//!   order, ticket, proposal, revocation or session. An extension despite a stop. Two answers to
+//!   one input.
+//! - `freshness`: A detection that no possible report explains. A `Clear` whose report was sent
+//!   over `report_max_age_ms` before the request. An unconfirmed block that is not `Unknown`, or
+//!   whose report is not `Clear`, has expired, or is fresh for the request.
+//! - `rules`: A grant without a clear report after the last release, a permit or a passage. A grant
+//!   out of turn. A wrong refusal, a missing second dispatcher, a confirmation after the window in
+//!   real time, a command with another serial or date than its object, or a session with another
+//!   layout.
+//! - `justification`: A refusal, obstacle, recall, stop or limit whose stated cause did not exist,
+//!   a wrong `is_in_force`, or a path that ends early
+//! - `deadline`: A wait over `deadline_us` outside the `excluded_intervals`
+//!
+//! An input that a client repeats after a notification is an input like any other. Notifications
+//! grant nothing, and are not recorded. Inputs under keys that may be revoked have no wait.
+//!
+//! # Unanswered inputs
+//!
+//! An unanswered input may have executed in a **window**: above the highest height seen before it
+//! was sent, and below its device's next answer. An answer is a violation only if no choice of
+//! executions explains it. Exclusion and durability use what is certain, and justification what is
+//! possible.
+//!
+//! - **Report:** A candidate until the next acknowledged one. Once an answer needs a newer
+//!   candidate, later answers may not use an older one.
+//! - **Request:** Adds each result that its window allows to the train's candidate paths, up to
+//!   1,024. The next reply must follow from one.
+//! - **Command:** May or may not be in force until an answered command settles it.
+//!
+//! # Areas
+//!
+//! Each area has its own history. Every block belongs to one, so a network keeps its promises if
+//! each area does.
+//!
+//! These answers are violations:
+//!
+//! - **Any, to a path with a gap, or whose first block is not held:** It is accepted without a
+//!   border there, or for a `Move`
+//! - **To a `Claim` or `Wait`:** It grants a block, or names one beyond the next mark
+//! - `Ready`: A block up to the mark had an obstacle, or was certainly queued
+//! - `Queued`, or `Held` by a waiting train: That train's ticket was paused or absent. The other
+//!   ends of a claim cannot name a waiting train.
+//! - `Due`: It names a closure, or a holder or occupancy that cannot have followed the train's
+//!   ticket
+//! - **To a guest's command:** Rule 30 demands `NotAuthorized` and the answer is another, or the
+//!   reverse
+//!
+//! Neither checker demands `Due` in place of `Obstructed`. A dispatcher that a change has added
+//! counts as a guest once it has been refused as one.
+//!
+//! # Limits
+//!
+//! - Candidates of different devices are chosen independently, and lost state is found only when an
+//!   answer depends on it. A lost session shows only as a missed deadline.
+//! - Acknowledgements have no signatures, so the checker relies on the client for their count.
+//! - Logical time is invisible. `Unknown` is accepted for a report over 6 s old. Both checkers
+//!   count one step per 2 s outside the `excluded_intervals`. So a block may be withheld for about
+//!   270 s by default, and two batches may share a time if the 999 batches before them, and those
+//!   between, contain no such step.
+//! - A proposal need not outlast one of the `excluded_intervals` or `restart_intervals`, since
+//!   restarts expire it.
+//! - A history cannot contain a change that a recovery has lost, or a key generation that it has
+//!   raised.
+//! - Unless `starts_at_genesis`, a device's state is unknown until its first answer, and refusals
+//!   may cite any earlier restriction or passage. No earlier command may be in flight.
+//! - `unrecorded_devices` may have sent anything, but two unrecorded dispatchers must not confirm
+//!   each other.
+//! - Both checkers follow changes, but accept a replaced key at any height, and the longest
+//!   `report_max_age_ms` that the cluster has had.
+//! - The checker's memory is bounded only if the history can be divided.
 
 mod batches;
 mod certificates;

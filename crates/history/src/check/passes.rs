@@ -3,6 +3,11 @@
 //! An answer to a train depends only on the commands, on the blocks that the train names, and on the
 //! other trains that name those. So each group of trains and sensors that are connected in this way
 //! can be checked without the others. Everything that a command's own answer depends on is one group.
+//!
+//! A history above 128 MiB is checked in passes of whole groups, each of which takes about 1 GiB.
+//! The largest group sets the peak, at about 8 times its recorded bytes. A history that does not
+//! start at genesis, spans a change or has a `ListTrains` is one group. Each pass bounds the times
+//! of batches by its own inputs and those of earlier passes.
 
 use crate::{Event, Header};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};

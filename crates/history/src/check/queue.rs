@@ -1,4 +1,18 @@
 //! Rule 25: checks queued blocks, the order of grants, and positions in the queue.
+//!
+//! No answer states a ticket's number, so the checker bounds the position at which each was issued.
+//! A ticket certainly lasts for 6 s after an obstructed request, and possibly for 9 steps.
+//!
+//! These answers are violations:
+//!
+//! - `Held` by a train that is no rival and no leader: That train had no ticket for the block, its
+//!   ticket was certainly younger or not due, or the block had an obstacle
+//! - **A grant:** Another train's ticket for the block was certainly older than the request's rank
+//!   and than every ticket that shares a block with it, and all its entries were certainly
+//!   available
+//!
+//! So the checker does not demand that a ticket with an overtaken entry delays anyone. The
+//! conformance tests cover that.
 
 use super::directives::Effect;
 use super::position::Position;

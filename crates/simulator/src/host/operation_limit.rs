@@ -1,5 +1,5 @@
 //! [`Fault::LimitedDisk`]: a hypervisor's limit on operations per second, which the log shares with
-//! the journal commits of checkpoints. The counts were measured on ext4: see `docs/storage.md`.
+//! the journal commits of checkpoints. The counts were measured on ext4: see `storage/src/pacer.rs`.
 
 use crate::world::{HostId, World};
 use crate::{Effect, Fault, MILLISECOND, Micros, SECOND};

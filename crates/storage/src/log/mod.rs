@@ -1,4 +1,18 @@
 //! The write-ahead log: one sequence of sectors, stored in segment files of equal size.
+//!
+//! The log holds the horizon, statements, notarized sets, batches and certificates since the last
+//! stable checkpoint, and that checkpoint's votes. A tick's sets of up to 2,048 inputs are stored
+//! as differences from the first. One sync writes all buffered records to the next free 512-byte
+//! sectors, with one `pwrite` and one `fdatasync` per segment. The records of a write survive
+//! together or not at all. Where Linux states that the disk takes direct I/O of 512 bytes, writes
+//! bypass the page cache, which would write whole pages.
+//!
+//! At least 2 segments are kept ready, and up to 128 more that were pruned. They are filled or
+//! recycled, and listed in the manifest before use. A sync therefore waits for no file system
+//! metadata, and a missing segment is always noticed.
+//!
+//! Data whose sync failed can stay readable without being on the disk, so every start rewrites and
+//! syncs the log's last write.
 
 mod maintenance;
 mod manifest;

@@ -4,6 +4,24 @@
 //! sector count (u32), a checksum (u64) and a tag (u64) derived from its position in the log.
 //! A sector that never reached the disk holds the fill byte, or a valid sector of another position
 //! from before its segment was recycled. So it can be told from a damaged one, even in the last write.
+//!
+//! These are the little-endian fields, by byte offset:
+//!
+//! - **0 to 487:** For each record the byte 1, the tick (u64), the length (u64) and the content.
+//!   Zero after the last. Records of up to 128 KiB in all are instead the byte 2, a length (u32)
+//!   and one LZ4 block of them, if that is shorter.
+//! - **488 to 495:** The sector's index within its write (u32), and the write's sector count (u32)
+//! - **496 to 503:** XXH3-64 of the bytes before it, seeded with the tag
+//! - **504 to 511:** Tag: XXH3-64 of the sector's position, seeded with the directory's identity
+//!   and the log generation
+//!
+//! The fill byte is 0xa5. Any other invalid sector is corrupt, also one of zeros, and so is a gap
+//! before a later write. This assumes that the disk writes 512 bytes atomically and honours
+//! flushes. If sectors of the last write return to their earlier content after its sync, that looks
+//! like a tear, and counts as an old disk. Format versions 1 and 2 filled segments with zeros,
+//! which count as unwritten until those segments are pruned. The manifest has version 2 until then.
+//! A zeroed end of such a log is an old disk too, and `vumara recover` counts no such log as
+//! intact.
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
