@@ -37,3 +37,12 @@ Hubs were joined only by one block between two termini. For 600,000 blocks in 12
 
 The double track passes the termini, so the local routes stay, and a simulation can still be split between hubs. It is an option, because the default layout's digest
 is in benchmarks and existing clusters.
+
+## Borders and times
+
+| Layout | Areas | Borders | On single track | Time |
+|---|---|---|---|---|
+| Cologne from OpenStreetMap, 7,738 blocks | 3 | 15 | 2 | 0.6 to 0.7 s |
+| `layout generate --sensor-count 600000 --through-lines`, seeds 1 to 3 | `--weights 20,15,12,10,9,8,7,6,5,3,3,2` | 231 to 242 | 44 to 59 | 4.8 to 6.0 s |
+
+The times are CPU times of the whole command, with its check and output, in an optimized development build on a loaded 32-core machine.

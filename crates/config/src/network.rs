@@ -1,4 +1,25 @@
-//! The files that list the areas of a network, and those of a partition. `docs/areas.md` specifies them.
+//! The files that list the areas of a network, and those of a partition. `docs/areas.md` has an example.
+//!
+//! `network.toml` has these fields. An area's name has 1 to 64 bytes of letters, digits, `-` and
+//! `_`, and is unique in any letter case.
+//!
+//! - `areas`: An area's identifier is its index, from 0. Only append to the list. Unknown fields
+//!   are refused.
+//! - `name`, `cluster_id`: Both are unique. The cluster file must have this `cluster_id`.
+//! - `cluster_file`: The file or its directory, relative to `network.toml`
+//! - `guests`: Optional. By another area's name: the identifiers that its dispatchers 0, 1, ...
+//!   have in this area. It informs people and tools, and grants nothing.
+//!
+//! A partition has `partition.toml`, with `format_version = 1` and `[[areas]]` with `name`,
+//! `cluster_id` and `layout_file`. Beside it are each `NAME.layout.json`, `assignment.toml` and
+//! `routes.json`.
+//!
+//! `routes.json` is optional, and lists the declared routes that pass through several areas, as
+//! `[{"name": "H1-L1", "segments": [[0, 12], [1, 4]]}]`.
+//!
+//! `guest_dispatchers` in `cluster.toml` lists the initial guests in ascending order, and is absent
+//! if there are none. If present, it follows the parameters in the input of `rules_digest`, as a
+//! `u32` count and `u32` identifiers. `changes.bin` has the guests that changes add.
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -3,6 +3,10 @@
 //! Each reader produces a `Network` of tracks, switches and detectors. `pieces` cuts its tracks at
 //! the detectors, and `blocks` joins the pieces into blocks and enumerates their links. `details`
 //! adds curves, line speeds and switches. The result does not depend on the order of the source.
+//!
+//! A link's curve stays within 0.5 m of the source's geometry. A segment's line speed is the lowest
+//! that the source states on any part of it, in its direction. A warning gives a count and up to 10
+//! identifiers.
 
 mod blocks;
 mod buffer_stops;

@@ -1,4 +1,26 @@
 //! The binary form: magic, version, borsh records, and a BLAKE3 hash of all preceding bytes.
+//!
+//! Replicas load this form.
+//!
+//! - **Header:** `VUMARALY`, `u32` version
+//! - **Boundaries:** List of (`i32` x, `i32` y) in decimetres
+//! - **Blocks:** List of (name, `u32` metres, `u8` platform, list of `u32` boundary pairs)
+//! - **Routes:** List of (name, list of `u32` segments)
+//! - **Stations:** From version 2: list of (ascending `u32` block, name), which must not be empty
+//!   in version 2
+//! - **Origin:** From version 3: `i32` longitude and latitude in 10⁻⁷ degrees, and the list of
+//!   ascending `u32` schematic boundaries. In version 4 it is an option.
+//! - **Nominal boundaries:** Version 4: list of ascending `u32`
+//! - **Borders:** Version 4: list of (ascending `u32` boundary, name, 16 bytes of `cluster_id`)
+//! - **Details:** Version 4, for each block: a list of switches (name, list of position names), and
+//!   a list of links, which is empty if none of them has data. A link is a list of (`i32` x, `i32`
+//!   y) in decimetres, two options of `u16` km/h, and a list of (ascending `u16` switch index,
+//!   `u16` position index).
+//! - **Digest:** BLAKE3 of everything before it
+//!
+//! The digest is the layout's identity in either form. Names must be in NFC. An existing cluster's
+//! file opens even with invisible characters or 4,096 links, in either form. A change can keep such
+//! a block, but not add one. `init` and `layout check` refuse it.
 
 use std::io::{self, BufWriter, Write};
 

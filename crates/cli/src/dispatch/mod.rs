@@ -1,4 +1,49 @@
 //! `vumara dispatch`
+//!
+//! # Ages and older layouts
+//!
+//! A confirmation window is `confirmation_window_ms` plus 2 s, and starts when the console
+//! connects. A command whose session took over 7 s to open must be repeated. Without `--serial`, a
+//! command is also refused within about 3 s of an identifier's reuse. The console asks for a serial
+//! after the order is in effect, and omits it if that query gets no reply.
+//!
+//! Names mean the live blocks of the layout that the replicas execute, also before its link is
+//! published. The console downloads what it lacks, and saves it in `changes.bin` if it can. A
+//! dispatcher that a change added waits up to `--timeout-s` for that change's link.
+//!
+//! `stop` does not wait for that download if the console's own layout matches each selector. It
+//! first stops those blocks and the successors of retired ones. A further restriction, which takes
+//! the next `--id`, has the blocks that only the newer layout matches.
+//!
+//! Another dispatcher's restriction never counts as a part of an order. The parts of a closure are
+//! checked one after another, including those that were `Already imposed`, and each states its own
+//! height. A restriction keeps the blocks of removed track, in case a later change restores it.
+//! `list` counts them, and `show-restriction` does not.
+//!
+//! # Keys
+//!
+//! A file with several dispatchers works only with `--dispatcher` set to the lowest. In a network
+//! without `--keys`, each area's own `devices/dispatcher-N.keys` is used if it is present.
+//!
+//! # JSON
+//!
+//! Besides the fields in `docs/dispatching.md`, a closure's result has `track_height`, the height
+//! of its `track`. Imposing and `show-restriction` have `serial` as text, `show-train` has that of
+//! a removal, and `list` has `serials` by identifier. `queue_position` is 0 unless the train waits.
+//! The certificates of `list` and `show-train` are those of `ListRestrictionDetails` and
+//! `ShowTrainDetails`.
+//!
+//! A network's output also has `id` and `notes`, and each area has `notes`, and any `error` and
+//! `held_block_names`. Its `role` is `home`, `guest` or `none`. The last of these rows that occurs
+//! gives the exit status:
+//!
+//! | Area's `status` | Meaning | Exit status |
+//! |---|---|---|
+//! | `applied`, `not_concerned` | It is in effect, or has no object there | 0 |
+//! | `not_authorized` | The dispatcher is a guest or has no keys. The area's own dispatchers must act. | 6 |
+//! | `awaiting_confirmation` | A second dispatcher of that area must confirm | 4 |
+//! | `refused` | The area refused it | 3 |
+//! | `not_sent`, `unknown` | It is not in effect, because the area did not answer or its files are damaged; it may take effect | 5 |
 
 mod action;
 mod blocks;

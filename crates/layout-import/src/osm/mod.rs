@@ -1,4 +1,32 @@
 //! Reads OpenStreetMap PBF. The map has almost no detectors, so they are synthesized.
+//!
+//! - **Track:** Ways with `railway=rail`, or `--railway-types`, cut at absent nodes
+//! - **Detectors:** 25 m from junctions, at main signals and mapped detectors 40 m from any other,
+//!   and at most `--max-block-length-m` (500) apart
+//! - **Turnouts and double slips:** Legs connect if they turn by at most 60°, or 30° without
+//!   `railway=switch`. A turnout has the positions `left` and `right`. Consecutive nodes at a
+//!   junction's position count as one.
+//! - **Crossings:** `railway=railway_crossing`, or 4 or more untagged legs that are no turnout.
+//!   Opposite legs connect. If a leg is missing, legs connect along a way, or else if they are the
+//!   only straight pair.
+//! - **Single slips, and other switches whose tracks cross:** The crossing, and a slip only where a
+//!   way turns along it. The map does not give a slip's side otherwise. A warning names the
+//!   junctions that may lack a turn.
+//! - **Buffer stops:** Each ends the track. One on a through line, or with a station or over 50 m
+//!   of track behind it, gives a warning.
+//! - **Line speeds:** Numbers in `maxspeed`, `maxspeed:forward` and `maxspeed:backward`. On a
+//!   turnout with `railway:turnout_side`, also `railway:maxspeed:straight` and
+//!   `railway:maxspeed:diverging`.
+//! - **Platforms, stations:** Stop positions, halts and stations on the track, with their `name`
+//! - **Names:** `node/ID` for junctions, otherwise `way/ID/1`, `way/ID/2`, ...
+//!
+//! These are refused:
+//!
+//! - Formats other than PBF with zlib, history files, and unknown `required_features`
+//! - A file that ends within a blob. PBF has no end marker, so one that is cut between two blobs
+//!   imports: verify the download's checksum.
+//! - Invalid coordinates, consecutive nodes over 100 km apart, or a node with over 64 tracks
+//! - More way nodes or blocks than 100,000 plus the file's size in bytes
 
 mod coincident_nodes;
 mod junction;

@@ -1,4 +1,27 @@
 //! Reads OSRD RailJSON. Unknown fields, signals and routes are ignored.
+//!
+//! Tracks and switches are taken in the byte order of their `id`.
+//!
+//! 1. Tracks are cut at detectors and buffer stops. Track behind a terminal buffer stop is
+//!    discarded.
+//! 2. Pieces joined by switches form a block. A ring or reversing loop needs 2 detectors.
+//! 3. Each walk between boundaries is a link, and the longest gives the block's length.
+//!
+//! Built-in and declared switch types are supported, with up to 64 ports. A block is named after
+//! its first switch, or `TRACK/1`, `TRACK/2`, ... A track without `geo`, or with one under 1% of
+//! its length, is drawn as a line to the east, placed by its length and its detector with the
+//! lowest name. A change of either retires its blocks. An operational point gives its station, and
+//! a platform unless `is_passenger_station` is false.
+//!
+//! - **A buffer stop with track on both sides:** Refused. Remove it, or end the track there without
+//!   a connection.
+//! - **A buffer stop that would discard over half of its track, and over 50 m:** Refused. Move it,
+//!   or shorten the track.
+//! - **Any other that discards over 50 m, a detector or an operational point:** A warning
+//! - **A port that its switch type lacks:** Refused
+//! - **A switch whose type has several groups:** A switch with these as positions. If a group has a
+//!   port twice, each connection of the type is a position.
+//! - **A speed section:** Its `speed_limit` applies on all routes. `speed_limit_by_tag` is ignored.
 
 mod speed_sections;
 mod switch_types;

@@ -3,6 +3,11 @@
 //! Hubs lie on a jittered grid. Each line runs from a terminus through one hub to another terminus
 //! and has one route. The lines of a hub share junctions and crossings. Neighbouring hubs are
 //! connected by track that no route uses, so the simulation can be split between hubs.
+//!
+//! One block joins the termini of neighbouring hubs. With `--through-lines`, a double track that
+//! passes the termini joins about half of them instead. The block count is at least 32, and 3 times
+//! the train count. Hub `k`, with blocks `Hk-1`, `Hk-2`, ..., has 2 to 48 lines, in proportion to
+//! `k^-exponent`.
 
 mod arm;
 mod geometry;

@@ -1,5 +1,9 @@
 //! Finds borders that do not pair up, and track that is in two areas. Two clusters would grant such
 //! track independently.
+//!
+//! A border's two positions must be within 1 m. No two blocks may have one name, and no block may
+//! lie entirely on track of one other area. Layouts with an `origin` are converted to that of the
+//! first. Nominal and schematic positions are not compared. Up to 20 defects are named.
 
 use std::borrow::Cow;
 use std::collections::HashMap;

@@ -1,4 +1,14 @@
 //! Divides a layout into areas.
+//!
+//! Equal input gives equal areas. The layout is halved repeatedly, each time within 3% of the
+//! target, or 9% if that keeps both parts connected. Track that connects to nothing joins the area
+//! of the nearest track. Borders avoid single track, the 300 m next to a junction, and declared
+//! routes. Single track is plain track that divides at a switch at both ends.
+//!
+//! Areas keep the order of their blocks, and their names, stations, curves, line speeds and
+//! switches. An area's `n`th border with a later area is named `NAME/OTHER/n`. The clusters do not
+//! exist yet, so area `i` has the provisional `cluster_id` `i`. `init` replaces it with a random
+//! one, also in the borders.
 
 mod assignment;
 mod bisection;

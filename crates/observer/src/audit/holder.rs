@@ -1,4 +1,9 @@
 //! Who held a block at a time, and why.
+//!
+//! The answer has the holder, also by reservation, a train for which the block was withheld
+//! (`withheld_for`), restrictions with their serials, the last release, and the grant with its
+//! report, or with its permit or passage and both dispatchers. The search goes back until it has
+//! all of these, but crosses no gap, and states where it ended (`searched_from`).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

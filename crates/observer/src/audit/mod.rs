@@ -1,4 +1,12 @@
 //! Offline verification of an audit log, and questions about it. Only public files are needed.
+//!
+//! Verification reports a torn, unsynced end as not verified. A replaced key counts for up to 2,048
+//! batches after its link's certificate, and as one of a finalization's 5 signatures until the log
+//! publishes that link.
+//!
+//! Each segment of a recovered epoch has its manifest, which states where its ancestors end. If an
+//! earlier version recorded no ancestors, and the log lacks the batch that such an epoch continues,
+//! verification names that epoch, and a query is incomplete.
 
 mod events;
 mod feed;

@@ -2,6 +2,15 @@
 //!
 //! A batch is labelled when its sets are sent, and decided later. If ordering pauses in between, its
 //! label is early by the length of the pause, and can be below those of the batches before it.
+//!
+//! `export` and `replay` select by each batch's own label. `holder --at` takes the state before the
+//! first label above that time. If labels jump by over 2 s (2.56 s on an idle cluster), ordering
+//! may have paused, and the batches of the preceding 32 ticks were decided at unknown times.
+//! Shorter jumps add up while a batch can be undecided. A query that starts or ends within such a
+//! pause is refused, and the error names the heights. So is one that ends within 32 ticks before
+//! the log's last 2 batches. Other answers are exact to within these limits. For batches of
+//! releases with peer protocol 3, both limits are 128 ticks, and shorter jumps are detected only
+//! once those ticks average over 20 ms.
 
 use std::collections::VecDeque;
 use std::fmt;

@@ -1,4 +1,22 @@
 //! The read-only dashboard. The page itself is in `assets/`.
+//!
+//! The server accepts 256 connections. `/readyz` returns 503 while the data is stale, and in a
+//! network while no area is live. `/api/` may change with the page.
+//!
+//! # What the page promises
+//!
+//! - A train's flag covers no train, and appears only where that train is the nearest to it. A
+//!   block's name appears only where that block is the nearest to it. Track follows the layout's
+//!   curves.
+//! - A click selects the label or arrow that is drawn on top, or else the nearest train or block.
+//!   Back returns to the previous selection.
+//! - Reasons, speed limits and the end of a train's authority come from the reply to its last
+//!   request. Waiting times count from when it last ran.
+//! - Closures that are not protected or not yet in force are listed first. An outage counts towards
+//!   the age of their reports, and reports from before the observer's first frame do not count.
+//! - The page reloads when the layout changes.
+//! - Lists show 100 entries, or 1,000 restrictions. Under the pointer or keyboard focus, rows keep
+//!   their order, and obsolete ones are struck through.
 
 mod clock;
 mod frame;

@@ -1,4 +1,11 @@
 //! Decides when no reachable replica has the next batch. A gap is permanent, so it must be certain.
+//!
+//! The observer resumes from a certified checkpoint once 3 replicas say that they have pruned the
+//! next batch, and every replica has then missed it 3 times, or after 2 minutes. That includes the
+//! start of an epoch whose predecessor is in the log. A replica that cannot read an archive file
+//! counts as down. If the error lasts for 30 s, it says that it has pruned the batch. While a
+//! replica's new key is unpublished, the 2 minutes do not apply: the observer waits for its link as
+//! long as any replica offers the batch.
 
 use std::time::{Duration, Instant};
 

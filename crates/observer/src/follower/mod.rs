@@ -1,4 +1,9 @@
 //! Extends the audit log from the replicas in turn, and verifies everything that they send.
+//!
+//! It trusts only the cluster file. Batches must extend its chain with proof of finality, and
+//! snapshots need 3 signatures. A replica that sends anything else is skipped for 30 s, and one
+//! correct replica suffices. It adopts a recovered epoch whose manifest 2 recovery keys have
+//! signed, and fetches its genesis from the replicas.
 
 mod gap;
 mod parts;

@@ -2,6 +2,12 @@
 //!
 //! A label is the replicas' wall clock, which can be wrong. The evidence against it is the
 //! observer's own clock, and a later step backwards.
+//!
+//! The observer disputes:
+//!
+//! - Labels over 2 s ahead of its clock, or over 2 s behind for 5 s while it has no backlog.
+//! - Labels after a step back of over 2 s, until they agree with its clock. If it shared or missed
+//!   the error, the dispute starts at the last equal jump forwards, or else at the log's start.
 
 use std::fmt;
 use std::path::{Path, PathBuf};

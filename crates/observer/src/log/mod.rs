@@ -1,4 +1,26 @@
-//! The audit log: a directory of self-contained segments. `docs/audit.md` specifies the format.
+//! The audit log: a directory of self-contained segments.
+//!
+//! # Format
+//!
+//! `EPOCH-HEIGHT.audit` ends at the first checkpoint after 5 minutes, 128 MiB or a sixteenth of
+//! either limit, and may repeat its predecessor's last batches. It is synced every second. After a
+//! crash an incomplete record is fetched again, and damaged ones move to a `.discarded` file.
+//! `EPOCH.labels` holds the disputes as unsigned JSON, and `EPOCH.fork` the evidence.
+//!
+//! A segment starts with `VUMARAAL`, the `u32` version 4, and the extent: a `u64` that holds twice
+//! the synced length, plus 1 if a successor exists, and its complement XOR (version - 2). A record
+//! is a `u32` length, its complement, the payload, and 8 bytes of its BLAKE3 hash with the
+//! zero-padded key `vumara audit record`. Integers are little-endian, and structures Borsh.
+//!
+//! - **First:** Cluster identifier, epoch, layout and rules digests; the checkpoint with 3
+//!   signatures (none for the genesis); the previous segment's last proof; a recovered epoch's
+//!   cluster file, as an optional string
+//! - **Second:** The checkpoint's snapshot
+//! - **Others:** A parent, a `u32` count, that many batches without their parents, and the last
+//!   one's proof of finality
+//!
+//! Versions 1 to 3 are still read. They have no manifest, and version 3 lists the ancestors in
+//! `EPOCH.ancestors`. Version 1 has no extent, and stores every parent.
 
 mod ancestors;
 mod fork;

@@ -1,4 +1,8 @@
 //! Deletes old segments, and raises an alarm before one is deleted below its age limit.
+//!
+//! A segment's age counts by both the observer's clock and the labels. The size limit deletes only
+//! after the alarm has been raised for a minute, which happens at 75% of that limit or of the
+//! available disk. With under 128 MiB available, recording waits for that deletion.
 
 use std::path::Path;
 use std::time::{Duration, Instant};

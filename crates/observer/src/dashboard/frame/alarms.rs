@@ -1,4 +1,8 @@
 //! The sensor alarms of a frame.
+//!
+//! An occupancy in a train's path, beyond a clear block ahead of it, is an alarm unless the train
+//! has a passage there. That is checked in every batch, and stays listed for 30 s after it ends. A
+//! disturbed sensor raises no alarm while its block is fenced.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,7 @@
 //! Why each train waits, and for whom.
+//!
+//! A train that yields waits for the order's leader. A cycle stays listed during a stop. One
+//! through a train's tail is listed after 60 s, because the tail may still clear.
 
 mod graph;
 #[cfg(test)]
