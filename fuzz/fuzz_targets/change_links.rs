@@ -58,7 +58,7 @@ fn list_seeds() -> Vec<Vec<u8>> {
             .add_change(PublishedChange {
                 signed_link,
                 layout,
-                added_guest_count: 0,
+                added_guest_count: Some(0),
             })
             .unwrap();
         config.write_changes(&path).unwrap();
