@@ -156,7 +156,7 @@ def invent_rotation(history: HistoryBuilder, is_faulty: bool) -> None:
 
 
 def refuse_next_keys(history: HistoryBuilder, is_faulty: bool) -> None:
-    history.switch_keys(3, 1 if is_faulty else 2)
+    history.switch_keys(3, 2 if is_faulty else 2**16 - 1)
     history.open_session(3, outcome="keys_revoked", session=0)
 
 

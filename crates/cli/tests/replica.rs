@@ -237,7 +237,7 @@ fn status_and_readiness_follow_the_quorum() {
     });
     wait_until("the table states that no device has confirmed it", || {
         let output = run_vumara(&cluster.directory.0, ["status", "--cluster=."]);
-        String::from_utf8_lossy(&output.stdout).contains("Fault margin: unknown, at most 2")
+        String::from_utf8_lossy(&output.stdout).contains("Fault margin: 2 or less")
     });
     wait_until("/readyz succeeds", || {
         fetch_page(&cluster, 0, "/readyz").starts_with("HTTP/1.1 200")

@@ -193,7 +193,7 @@ fn write_table(output: &mut impl Write, summary: &ClusterSummary) -> Result<()> 
     notes.extend(releases::list_release_lines(summary));
     let (margin, evidence) = match is_margin_unknown(summary) {
         true => (
-            format!("unknown, at most {}", summary.fault_margin),
+            format!("{} or less", summary.fault_margin),
             "but under 3 have heard devices since their start".to_owned(),
         ),
         false => (
