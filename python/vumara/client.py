@@ -59,7 +59,12 @@ def _get_due_ms(sent: PendingInput) -> int:
 
 
 class Client:
-    """One set of 7 connections, which only its methods serve. It is not thread-safe."""
+    """One set of 7 connections, which only its methods serve. It is not thread-safe.
+
+    Every poll and wait follows notifications, with up to 8 repetitions of a device at once and then
+    10 a second. A wait does not include a train's repetitions. The answer to a superseded request
+    can shrink the permission, but leaves `Train.reply` unchanged.
+    """
 
     def __init__(
         self,

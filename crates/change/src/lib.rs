@@ -3,6 +3,16 @@
 //! A cluster's configuration is its initial cluster file and a list of [`Change`]s. Two dispatchers
 //! send a change as [`ClusterCommand`]s, and execution applies it at the end of a batch. The
 //! replicas then sign its [`Link`], so that anyone can follow a [`Chain`] of them from the file.
+//!
+//! A change takes effect at the end of one batch. Its *link* has the new counts, parameters, layout
+//! digest and replica fields. Once the change is in force, each replica repeats its signature in
+//! its sets. The first batch with 3 valid ones of the previous configuration *publishes* the link,
+//! and the replicated state keeps that certificate.
+//!
+//! The confirmation window starts when the console connects, or with the last part if the change
+//! needs several. A change that raises `confirmation_window_ms`, and changes nothing else, is
+//! confirmed within the new window or 60 s, whichever is shorter, unless the current window is
+//! longer.
 
 mod chain;
 mod change;

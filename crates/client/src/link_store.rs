@@ -3,6 +3,9 @@
 //!
 //! Each has its own file, which is written atomically after its predecessor. So processes that
 //! share a directory need no lock, and none can shorten the chain that another has stored.
+//!
+//! A thread writes and syncs the files, and only closing the client waits for it. A failed write is
+//! retried every second. A console continues with the links before a damaged file.
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};

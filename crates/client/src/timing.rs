@@ -2,6 +2,29 @@
 //!
 //! No timeout discards work that might still succeed: a silent connection and a slow handshake stay
 //! open beside their replacements. So the timeouts can suit a fast network and be harmless on radio.
+//!
+//! - **An invalid signature or frame:** The vote is discarded, and the connection is replaced.
+//! - **A replica signs each answer separately:** 500 such roots a second are verified. The rest
+//!   wait for a shared root or a resend.
+//! - **An input is superseded:** The newest 3 are counted, and ever fewer of a sensor's older ones,
+//!   so that some outlive any round trip. A superseded certificate can only shrink a permission.
+//! - **No certified answer for 250 ms:** The client asks for receipts, and resends the input once 3
+//!   replicas have finished with it. A connection whose receipt is late gets no resend and no
+//!   unchanged report.
+//! - **The cluster is overloaded:** Sensors skip the unchanged reports beyond the share in the
+//!   receipts. One without a successor is sent an interval later.
+//! - **No answer for 5 s:** A probe, at most one a second plus 8 per lost session. If the session
+//!   is lost, the newest input is sent again in a new one.
+//! - **A connection is silent after a receipt request:** After 200 ms, two round trips and 15 µs
+//!   per device, it is replaced, unless it responds first. The round trip is the third shortest,
+//!   and includes the queue of a congested link.
+//! - **A command or reply of over 1 KiB on a slow link:** After one replacement, the connection may
+//!   be silent for 20 s.
+//! - **A replica is unreachable:** An attempt every 150 ms, or 25 ms if refused, and fewer on a
+//!   slow link. With more than 3 unreachable, they take turns 50 ms apart.
+//! - **A connection fails within 1 s:** Backoff from 25 ms to 400 ms, or to 1.6 s after invalid
+//!   bytes
+//! - **A replica reads slowly:** Inputs queue, up to 16 KiB plus 2 frames per device.
 
 use crate::Micros;
 

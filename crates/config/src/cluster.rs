@@ -47,6 +47,11 @@ pub struct ReplicaEntry {
 
 /// The public cluster file (`cluster.toml`), which replicas, devices and observers share, after
 /// the published changes. Only [`Self::initial`] may be written to a file.
+///
+/// Digests protect the layout, the genesis, the roster, the guests and the parameters. Data
+/// directories and audit logs record the public keys in `public-keys-EPOCH.toml`, and refuse
+/// others. `cluster_id` and `epoch` are signed into every message. After a recovery, `replicas` has
+/// the new keys and the current addresses.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterConfig {

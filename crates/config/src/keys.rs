@@ -9,6 +9,9 @@ use crate::file::{create_redacted_error, read_text};
 use crate::{ConfigError, FormatVersion, Visibility, read_toml};
 
 /// One replica's secrets (`replica.key`).
+///
+/// After a replacement, the key table takes 2 MiB for observers, 256 bytes per device for
+/// generations 0 to 7, and 32 more per later generation.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ReplicaKeys {

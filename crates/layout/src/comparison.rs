@@ -1,6 +1,11 @@
 //! Proposes the successions of a change from the positions of its blocks, and finds duplicated track.
 //!
 //! It runs offline. Where the evidence is ambiguous it proposes nothing, and the user states the fact.
+//!
+//! No distance proves that new track is not the missing track. So a change that adds new track
+//! anywhere needs a statement about each block that it removes or only partly restores. Track of an
+//! earlier change may have returned as new track that is connected in its place or within 10 m of
+//! it.
 
 mod removed;
 

@@ -1,4 +1,8 @@
 //! What a layout change states about the track of the blocks that it retires.
+//!
+//! If some of a block's track is removed, a restriction also keeps the retired block, and a later
+//! change that restores the track names its successors. Replicas check that every retired block has
+//! an entry that agrees with the connections. They compare no positions.
 
 use std::collections::BTreeSet;
 

@@ -2,6 +2,11 @@
 //!
 //! Each thread simulates one region of the railway and owns its connections. All times are
 //! microseconds of [`vumara_client::read_monotonic_us`]. `docs/testing.md` is the manual.
+//!
+//! Trains request every 2 s and within 20 ms of leaving a block, and sensors report every
+//! `report_interval_ms` and within 20 ms of a change. The clients add the inputs that notifications
+//! cause. The devices of one thread share a client, and so its certified heights. Start-up takes
+//! one period at the full rate.
 
 mod config;
 mod control;

@@ -2,6 +2,9 @@
 //!
 //! It shares no logic with the client. The history checker shows that no two trains hold one block,
 //! and this shows that a train is permitted only on what it certainly holds.
+//!
+//! The permitted blocks must be connected, held, unreleased, enterable, without a stop, and within
+//! their lifetime.
 
 use std::collections::VecDeque;
 

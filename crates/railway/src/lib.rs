@@ -10,6 +10,19 @@
 //! Requests mark only berths, so a train acquires shared track only together with the berth behind
 //! it, and always leaves that track again. A waiting train therefore depends only on the next
 //! berth of its own route, and each route has more berths than trains.
+//!
+//! A berth has at least 100 m where possible. A route needs 2 berths, one at each reversal, at most
+//! 48 blocks apart.
+//!
+//! # Routes and motion
+//!
+//! Trains follow the layout's routes, or routes found from its topology. In a network, declared
+//! routes are joined across borders, and found ones cross them first. Such routes have up to 4
+//! times as many trains.
+//!
+//! A train is up to 200 m long, runs at 120 to 180 km/h or the line speed, and dwells for 20 to 40
+//! s. It moves on the client's permission, and without one brakes within its blocks. It collides if
+//! it enters a block that contains another, whatever was granted.
 
 mod error;
 mod long_distance;

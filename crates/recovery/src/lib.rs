@@ -1,5 +1,8 @@
 //! Begins a new epoch from the data directories that survived the loss of 3 or more disks.
 //! `docs/operations.md` has the procedure, and `docs/recovery.md` its limits.
+//!
+//! During a recovery, a replica's next key file waits as `signing-PREFIX.key` beside `replica.key`,
+//! and `stopped-replica-N-epoch-E` there keeps the replica from running.
 
 mod audit_log;
 mod collect;

@@ -28,6 +28,10 @@ fn may_lack_reports(reply: &CommandReply) -> bool {
 }
 
 /// One dispatcher on its own connections.
+///
+/// A new client's warm-up lasts `report_interval_ms` plus up to a quarter of `report_max_age_ms`, 4
+/// s by default. Within a call's `timeout`, an outage restarts it. Revoked keys give `KeysRevoked`
+/// after about 5 s.
 pub struct DispatcherClient {
     driver: Driver,
     dispatcher: DispatcherHandle,

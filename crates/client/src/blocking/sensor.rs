@@ -22,6 +22,11 @@ const ROSTER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Sensors that share one set of connections. Each repeats its state every `report_interval_ms`,
 /// provided that the application keeps calling [`Self::run_for`].
+///
+/// Give a wait several round trips. After 3 waits in a row have sent an unchanged state and timed
+/// out, no wait sends one for one `report_interval_ms`. A wait that began in that interval does not
+/// restart it. An `Occupied` or `Disturbed` of a fenced sensor makes every wait time out, while the
+/// other sensors keep reporting.
 pub struct SensorClient {
     driver: Driver,
     /// Has every sensor of `handles`. The client's roster can shrink in a recovery.

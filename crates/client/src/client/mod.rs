@@ -77,6 +77,28 @@ mod traffic;
 /// application must drain [`Self::poll_event`].
 ///
 /// Equal seeds and calls give equal outputs. Methods panic on a handle or group of another client.
+///
+/// A *group* is 7 connections, for one device or tens of thousands. The groups of a client share
+/// heights, verified signatures and connection pacing. With 8 or more devices, inputs share frames,
+/// and replicas write at most every 4 ms (`set_answer_interval`).
+///
+/// The event for a ticket also settles the lower ones. A repetition has the ticket of the call that
+/// it repeats, so one ticket can be answered several times.
+///
+/// # Changes of session
+///
+/// - After `replace_keys`, a train keeps its permission, within what the open's reply allows. An
+///   unacknowledged report is sent again, dated as it was observed, but keys of another generation
+///   abandon a `Clear`. An unanswered command is abandoned, and may have executed.
+/// - When the client learns that another process has had the session, or that the session is
+///   refused or lost, a train's permission ends until a new request is accepted. A `Clear` that was
+///   observed before the takeover's new session opened is abandoned. Other reports wait for a
+///   session.
+/// - When the client's first session in a key generation is not the device's first, an earlier
+///   `Clear` makes the block `Unknown`, since another process may have reported a later `Occupied`.
+/// - A shorter `permission_lifetime_ms` applies at once, and a longer one only to later requests.
+/// - A device's first input to a replica whose key was replaced, or to any after a recovery, takes
+///   one more round trip.
 pub struct Client {
     cluster: Arc<Cluster>,
     /// The adopted statements of the recovery keys, oldest first.

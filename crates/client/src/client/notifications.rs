@@ -1,4 +1,8 @@
 //! Passes a replica's notifications and session hints to the devices that they name.
+//!
+//! A train repeats only while no request is unanswered, 4 times at once and then 10 times a second.
+//! A sensor repeats a `Clear` that it observed in the last eighth of `report_max_age_ms`, one
+//! repetition at a time.
 
 use vumara_authority::SegmentId;
 use vumara_protocol::DeviceId;

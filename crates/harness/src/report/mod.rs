@@ -1,4 +1,38 @@
-//! The report of a run. `docs/testing.md` describes its fields.
+//! The report of a run.
+//!
+//! - `valid`, `invalid_reasons`: False if any occurrence of a fault had no effect (`faults[]`), a
+//!   correct replica exited unscheduled, or the load generator sent 0.1% of the inputs over 250 ms
+//!   late, or one over 1 s.
+//! - `violations`: The checker's findings (20 per promise), collisions, and inputs unanswered when
+//!   the drain ends outside an outage
+//! - `warnings`: For example, 3 replicas lied without a restart in between, which may exceed the
+//!   fault limit. Violations still count.
+//! - `deadline_met`: No counted wait exceeded 1 s.
+//! - `max_wait_without_allowances_ms`: The longest wait if every outage ends at its heal, or at the
+//!   start of the fifth process
+//! - `requests`, `reports`, `changed_reports`, `commands`: `offered`, `answered` and `excluded`
+//!   calls, and the percentiles of counted waits. `extended` counts granting answers, and
+//!   `repeated` the inputs that clients added.
+//! - `handovers`, `stops`, `stop_all`: The same for these events
+//! - `railway`: `distance_m` and `junction_entry_count` during the measurement, collisions,
+//!   deadlocks, and `handover_share`: trains that entered a block which another had released
+//! - `load_cpu_s`, `train_traffic`: The generator's CPU time, and the bytes, writes and reads on
+//!   the trains' connections
+//! - `recovery_ms`, `outages`: From a heal until earlier inputs are answered and waits are under 1
+//!   s
+//! - `replicas[]`: CPU time, bytes, peak memory, outvoted answers, and what power losses undid.
+//!   `catch_up_ms` runs from process start until it answers from a batch at most 100 ms old.
+//! - `timeline[]`: Per second: all waits, the inputs certified so far, and each replica's memory,
+//!   disk use and height
+//!
+//! If inputs stay unanswered after restarts, the harness restarts the devices, whose answers expose
+//! lost state.
+//!
+//! In a network, a request's wait ends when every area of its path has answered, and the requests
+//! that follow from a reply count as `repeated`. An outage of any area excludes waits in all of
+//! them, except in `areas` and the two `unaffected_` fields, which count for the deadline. An area
+//! that `is_failing` has an outage, and does not count. `border_handovers` are those of track
+//! beyond a border, and `railway.border_crossing_count` counts the crossings of trains' heads.
 
 pub mod outage;
 mod output;

@@ -8,7 +8,31 @@ use vumara_protocol::{REPLICA_COUNT, ReplicaId};
 
 use super::{MAX_DURATION_S, check_distinct, check_option, check_range};
 
-/// What a fault does. `docs/testing.md` describes each kind.
+/// What a fault does. `vumara_adversary` describes the Byzantine kinds.
+///
+/// - `crash`, `pause`: SIGKILL and a restart, or SIGSTOP and SIGCONT
+/// - `power_loss`: A crash that undoes unsynced writes. A file's last write may be torn, and a
+///   prefix of the name changes may survive. `skip_syncs = true` disables syncs, so the test must
+///   fail.
+/// - `wipe_disk`, `rollback_disk`, `corrupt_disk`: A crash that empties the data directory,
+///   restores it as before the measurement, or flips up to 16 bits per file
+/// - `slow_disk`: Every sync takes at least `sync_ms` (20). Syncs share `operations_per_s`,
+///   released every 100 ms, at ext4's costs.
+/// - `full_disk`: Writes fail. The replica stops, and restarts at the end.
+/// - `slow_execution`: Each batch takes `delay_ms` (20) longer.
+/// - `clock_offset`: The wall clock is off by `offset_s`, also across restarts.
+/// - `change_layout`: Adds a line and a train, and splits a block ahead of that train, which must
+///   enter the new blocks.
+/// - `replace_replica_key`: Replaces the listed replicas' keys in turn. A process with each old key
+///   goes on lying, and no device may count it.
+/// - `upgrade`: Stages the other of two releases, and switches to it. The listed replicas are
+///   excused, and get it afterwards. `scripts/build_second_release.py` builds the second, with
+///   another peer protocol and stored format.
+/// - `recover`: Deletes the disks and keys of 3 or 4 replicas, and runs the recovery's commands.
+///   Dispatchers lift the hold after `duration_s`, if any. The outage ends 2 s after the last
+///   command, and `disasters` reports when every train was accepted.
+/// - `partition`: Drops traffic between the listed replicas and the others: with `one_way = true`
+///   only what they send, with `isolate_devices = true` also their devices'.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FaultKind {

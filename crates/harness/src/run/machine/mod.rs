@@ -2,6 +2,10 @@
 //!
 //! Every machine derives the same schedule from the same arguments, and applies its own part from
 //! a common start time. The machines communicate only through the replicas' ports.
+//!
+//! It refuses emulated peer links, a `partition` between replicas, `rollback_disk`,
+//! `duplicate_identity`, `faulty_devices`, `change_layout`, `replace_replica_key`, `upgrade`,
+//! `recover`, `until` and `after_voting`.
 
 mod files;
 mod load;
