@@ -3,7 +3,7 @@
 Each entry records one design decision: the problem, the options tried, their numbers, and what failed. An entry describes the code of its day;
 [the manual](../README.md) describes the present. Entries marked † were written, wholly or mostly, for the leader-based ordering protocol of 0.1.0.
 
-[`bugs/`](bugs/) has one entry for each bug.
+[`bugs/`](bugs/) has one entry for each bug. The changelog calls commit 8392d80 version 0.2.0, and commit b7aab04 version 0.3.0.
 
 ## Ordering
 

@@ -9,7 +9,7 @@
 //! Shorter jumps add up while a batch can be undecided. A query that starts or ends within such a
 //! pause is refused, and the error names the heights. So is one that ends within 32 ticks before
 //! the log's last 2 batches. Other answers are exact to within these limits. For batches of
-//! releases with peer protocol 3, both limits are 128 ticks, and shorter jumps are detected only
+//! version 0.2.0, both limits are 128 ticks, and shorter jumps are detected only
 //! once those ticks average over 20 ms.
 
 use std::collections::VecDeque;
