@@ -53,7 +53,7 @@ impl World {
 
     pub(crate) fn send_to_replica(&mut self, socket: Socket, segment: Segment) {
         let host = self.resolve_host(socket.client_index, socket.connection.replica);
-        if self.is_running[host.index()]
+        if (self.is_running[host.index()] || self.is_upgrading[host.index()])
             && let Some(arrival) = self.compute_device_arrival(socket)
         {
             self.device_network.host_mailboxes[host.index()].push_item(arrival, (socket, segment));

@@ -200,6 +200,8 @@ pub enum Fault {
     },
     /// `replicas` stop at their next write.
     FullDisk { replicas: ReplicaMask },
+    /// `replicas` lack the program of every upgrade, and stay in the ended release.
+    MissingProgram { replicas: ReplicaMask },
     /// Each log sync and snapshot of `replicas` takes `delay_us`.
     SlowDisk {
         replicas: ReplicaMask,
@@ -290,6 +292,17 @@ impl ActiveFaults {
                 Fault::Byzantine { replicas, .. } => attackers.union(*replicas),
                 _ => attackers,
             })
+    }
+
+    /// Returns whether a fault disrupts either direction between `first` and `second`.
+    pub(crate) fn disrupts_pair(&self, first: ReplicaId, second: ReplicaId) -> bool {
+        (self.iter()).any(|it| it.disrupts_link(first, second) || it.disrupts_link(second, first))
+    }
+
+    pub(crate) fn lacks_program(&self, replica: ReplicaId) -> bool {
+        (self.iter()).any(
+            |fault| matches!(fault, Fault::MissingProgram { replicas } if replicas.contains(replica)),
+        )
     }
 
     pub(crate) fn is_paused(&self, replica: ReplicaId) -> bool {

@@ -118,7 +118,10 @@ impl Simulation {
         let host = &mut self.hosts[replica.index()];
         host.stop_process(&mut self.world, Stop::Kill);
         self.world.count_effect(host.damage_disk(damage));
-        self.world.safety.record_damage(replica, damage);
+        // The conversion replaces a corrupt log or snapshot.
+        if !host.has_pending_upgrade() || matches!(damage, Damage::Wipe | Damage::Rollback) {
+            self.world.safety.record_damage(replica, damage);
+        }
         self.reconcile_hosts();
     }
 
@@ -135,6 +138,8 @@ impl Simulation {
                 host.stop_process(&mut self.world, Stop::Kill);
                 self.world.count_effect(Effect::FullDisk);
             }
+            Halt::Upgraded { is_admitted } => host.execute_successor(&mut self.world, is_admitted),
+            Halt::Converted => host.finish_conversion(&mut self.world),
             Halt::KeyRetired => host.retire_key(&mut self.world),
             Halt::CrashDue => {
                 host.remaining_action_count = None;

@@ -34,7 +34,9 @@ pub use config::Config;
 pub use fault::{Behaviour, Damage, Fault, FaultId, Healing, LinkSet, MessageKind, Stop};
 pub use network::Delivery;
 pub use report::{Check, Effect, Report, Violation, Waits};
-pub use schedule::{FIRST_CHANGE_SEED, MIN_FAULTY_TICK_COUNT, run_seed, run_seed_variant};
+pub use schedule::{
+    FIRST_CHANGE_SEED, FIRST_UPGRADE_SEED, MIN_FAULTY_TICK_COUNT, run_seed, run_seed_variant,
+};
 pub use search::{Attack, Outcome, Profile, climb_strategies};
 pub use simulation::Simulation;
 pub use topology::Topology;

@@ -42,6 +42,8 @@ pub(crate) struct Network {
     pub(crate) filtered_replicas: ReplicaMask,
     links: [[Link; HOST_COUNT]; HOST_COUNT],
     queues: SiteQueues,
+    /// By host, the upgrade that started its release. Different releases have no link.
+    pub(crate) upgrade_numbers: [u32; HOST_COUNT],
     /// Messages that wait for a partition to end.
     held: Vec<(FaultId, HostId, HostId, Rc<Message>)>,
 }
@@ -118,7 +120,9 @@ impl World {
         message: Rc<Message>,
         mut extra_delay_us: Micros,
     ) {
+        let upgrade_numbers = &self.network.upgrade_numbers;
         if !self.is_running[recipient.index()]
+            || upgrade_numbers[sender.index()] != upgrade_numbers[recipient.index()]
             || self.now < self.network.links[sender.index()][recipient.index()].established_at
             || !self.operator.is_authenticated(sender, recipient)
             || !self.is_twin_link_open(sender, recipient, &message)
@@ -199,6 +203,13 @@ impl World {
 
     pub(crate) fn draw_link_delay(&mut self, sender: ReplicaId, recipient: ReplicaId) -> Micros {
         (self.config.topology).draw_delay(sender, recipient, &mut self.random)
+    }
+
+    /// Records the release that `host` runs. No message of another release is retransmitted.
+    pub(crate) fn set_upgrade_number(&mut self, host: HostId, number: u32) {
+        if std::mem::replace(&mut self.network.upgrade_numbers[host.index()], number) != number {
+            (self.network.held).retain(|entry| entry.1 != host && entry.2 != host);
+        }
     }
 
     /// Establishes a new connection between two running hosts.

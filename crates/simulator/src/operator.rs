@@ -9,12 +9,15 @@ use std::sync::Arc;
 use vumara_authority::{
     BlockId, Command, CommandRefusal, CommandReply, Encoding, Layout, Restriction, RestrictionId,
 };
-use vumara_change::{Amendment, Chain, Change, ClusterCommand, ClusterReply, ReplicaChange};
+use vumara_change::{
+    Amendment, Chain, Change, ClusterCommand, ClusterReply, ReplicaChange, UpgradeChange,
+};
 use vumara_client::{Client, DispatcherHandle, Ticket};
+use vumara_execution::STATE_VERSIONS;
 use vumara_layout::{BlockDefinition, LayoutChange, Succession};
 use vumara_protocol::{
-    AnswerCertificate, DeviceClass, Digest, Identity, PublicKey, REPLICA_COUNT, ReplicaId,
-    ReplicaMask,
+    AGREEMENT_QUORUM, AnswerCertificate, DeviceClass, Digest, Identity, PublicKey, REPLICA_COUNT,
+    Release, ReplicaId, ReplicaMask, ScheduledUpgrade, TrialStatement,
 };
 
 /// Above the identifiers that dispatcher 0 uses.
@@ -162,19 +165,31 @@ impl Operator {
 }
 
 impl World {
-    fn start_change(&mut self, layout: LayoutChange, replica: Option<ReplicaChange>) {
+    /// Every change but an upgrade also adds a train.
+    fn start_change(
+        &mut self,
+        layout: LayoutChange,
+        replica: Option<ReplicaChange>,
+        upgrade: Option<UpgradeChange>,
+    ) {
         let (operator, deployment) = (&mut self.operator, &self.deployment);
         let next = operator.layout.apply_changes([&layout]);
         operator.layout = Arc::new(next.expect("the difference is valid"));
         let number = operator.changes.len() as u32 + 1;
         let [_, train_count, dispatcher_count] = deployment.cluster.roster.counts();
+        let upgrade_count = operator
+            .changes
+            .iter()
+            .flat_map(|it| &it.upgrade)
+            .chain(&upgrade)
+            .count();
         let amendment = Amendment {
             cluster_id: deployment.cluster.id,
             number,
             layout_digest: Digest(operator.layout.digest()),
             device_counts: [
                 operator.layout.block_count(),
-                train_count + number,
+                train_count + number - upgrade_count as u32,
                 dispatcher_count,
             ],
             parameters: deployment.configuration.parameters,
@@ -189,7 +204,7 @@ impl World {
             amendment,
             layout,
             added_guest_count: 0,
-            upgrade: None,
+            upgrade,
         });
     }
 
@@ -197,6 +212,15 @@ impl World {
     pub(crate) fn record_chain(&mut self, replica: ReplicaId, chain: &Chain) {
         if self.is_correct(replica) && chain.is_ahead_of(&self.operator.chain) {
             self.operator.chain = chain.clone();
+            let changes = chain.iter_links().zip(&self.operator.changes);
+            let upgrades = changes.filter_map(|(link, change)| {
+                Some(ScheduledUpgrade {
+                    number: link.amendment.number,
+                    release: change.upgrade.as_ref()?.release.clone(),
+                    last_tick: link.first_tick - 1,
+                })
+            });
+            self.upgrades.confirmed = upgrades.collect();
         }
     }
 }
@@ -229,13 +253,45 @@ impl Simulation {
             }],
             ..LayoutChange::default()
         };
-        self.world.start_change(change, None);
+        self.world.start_change(change, None, None);
     }
 
     /// Starts to add a train.
     pub fn start_roster_change(&mut self) {
         assert!(!self.is_changing(), "a change is unfinished");
-        self.world.start_change(LayoutChange::default(), None);
+        self.world.start_change(LayoutChange::default(), None, None);
+    }
+
+    /// Starts an upgrade, whose program has passed its trial on 5 replicas.
+    pub fn start_upgrade(&mut self) {
+        assert!(!self.is_changing(), "a change is unfinished");
+        let configuration_number = self.world.operator.changes.len() as u32;
+        let statement = TrialStatement {
+            configuration_number,
+            release: Release {
+                program_digest: Digest(self.world.random.random()),
+                version: format!("1.{configuration_number}.0"),
+                state_version: *STATE_VERSIONS.end(),
+            },
+        };
+        let sign = |replica| {
+            (
+                replica,
+                statement.sign(&self.world.deployment.get_identity(replica)),
+            )
+        };
+        let upgrade = UpgradeChange {
+            trial_signatures: ReplicaId::all().take(AGREEMENT_QUORUM).map(sign).collect(),
+            release: statement.release,
+        };
+        (self.world).start_change(LayoutChange::default(), None, Some(upgrade));
+    }
+
+    /// Returns the outgoing release's last tick, if the last change is a confirmed upgrade.
+    pub fn find_upgrade_tick(&self) -> Option<u64> {
+        let number = self.world.operator.changes.len() as u32;
+        let upgrade = self.world.upgrades.confirmed.last()?;
+        (upgrade.number == number).then_some(upgrade.last_tick)
     }
 
     /// Keeps each replica's signature of a link from its ordering while `is_delayed`, as slow execution does.
@@ -256,7 +312,7 @@ impl Simulation {
         self.world.operator.replacing = ReplicaMask::of(replica);
         self.world.update_connectivity();
         self.world
-            .start_change(LayoutChange::default(), Some(change));
+            .start_change(LayoutChange::default(), Some(change), None);
         self.world.deployment.get_identity(replica)
     }
 

@@ -116,6 +116,11 @@ impl Simulation {
         self.hosts[replica.index()].get_status(&self.world)
     }
 
+    /// The configuration number of the upgrade that started the release of `replica`, or 0.
+    pub fn get_upgrade_number(&self, replica: ReplicaId) -> u32 {
+        self.hosts[replica.index()].get_upgrade_number()
+    }
+
     /// Returns whether `replica` answers devices.
     pub fn is_answering(&self, replica: ReplicaId) -> bool {
         self.hosts[replica.index()].get_replying_height().is_some()
@@ -225,6 +230,7 @@ impl Simulation {
     fn check_progress(&mut self) {
         self.install_key();
         self.run_configuration_threads(CHECK_INTERVAL_US);
+        self.run_upgrade_threads();
         let world = &mut self.world;
         self.next_check_at = world.now + CHECK_INTERVAL_US;
         for host in &self.hosts {

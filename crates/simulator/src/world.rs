@@ -7,7 +7,9 @@ use crate::load::Load;
 use crate::mutation::Mutator;
 use crate::network::Network;
 use crate::operator::Operator;
-use crate::oracle::{LivenessOracle, RepetitionOracle, SafetyOracle, SigningOracle, TimeOracle};
+use crate::oracle::{
+    LivenessOracle, RepetitionOracle, SafetyOracle, SigningOracle, TimeOracle, UpgradeOracle,
+};
 use crate::simulation::CATCH_UP_LIMIT_US;
 use crate::{
     Behaviour, Check, Config, Effect, FaultId, MILLISECOND, Micros, NEVER, Random, Report, Waits,
@@ -59,6 +61,8 @@ pub(crate) struct World {
     pub(crate) deployment: Deployment,
     pub(crate) hosts: Vec<HostId>,
     pub(crate) is_running: [bool; HOST_COUNT],
+    /// Whether a host that was voting is between two releases. The deadline counts it as running.
+    pub(crate) is_upgrading: [bool; HOST_COUNT],
     /// When each host ends the work of [`World::reserve_processor`].
     pub(crate) processor_idle_at: [Micros; HOST_COUNT],
     pub(crate) faults: ActiveFaults,
@@ -70,6 +74,7 @@ pub(crate) struct World {
     pub(crate) operator: Operator,
     pub(crate) safety: SafetyOracle,
     pub(crate) signing: SigningOracle,
+    pub(crate) upgrades: UpgradeOracle,
     pub(crate) liveness: LivenessOracle,
     pub(crate) repetitions: RepetitionOracle,
     /// Since the last [`crate::Simulation::take_waits`].
@@ -94,6 +99,7 @@ impl World {
             hosts: ReplicaId::all().map(HostId::primary).chain(twins).collect(),
             processor_idle_at: [0; HOST_COUNT],
             is_running: [false; HOST_COUNT],
+            is_upgrading: [false; HOST_COUNT],
             faults: ActiveFaults::default(),
             behaviours: Vec::new(),
             network: Network::default(),
@@ -104,6 +110,7 @@ impl World {
             mutator: Mutator::new(&deployment, config.faulty),
             safety: SafetyOracle::new(config.faulty),
             signing: SigningOracle::default(),
+            upgrades: UpgradeOracle::default(),
             liveness: LivenessOracle::default(),
             repetitions: RepetitionOracle::default(),
             report: Report::new(config.seed),

@@ -1,6 +1,8 @@
 //! The fixed quick subset of the seeds.
 
-use vumara_simulator::{Effect, FIRST_CHANGE_SEED, MIN_FAULTY_TICK_COUNT, run_campaign, run_seed};
+use vumara_simulator::{
+    Effect, FIRST_CHANGE_SEED, FIRST_UPGRADE_SEED, MIN_FAULTY_TICK_COUNT, run_campaign, run_seed,
+};
 
 const CHANGE_EFFECTS: [Effect; 4] = [
     Effect::LayoutChange,
@@ -8,6 +10,22 @@ const CHANGE_EFFECTS: [Effect; 4] = [
     Effect::KeyChange,
     Effect::FetchedLink,
 ];
+
+const UPGRADE_EFFECTS: [Effect; 5] = [
+    Effect::Upgrade,
+    Effect::UpgradeWithoutState,
+    Effect::InterruptedUpgrade,
+    Effect::MissingProgram,
+    Effect::FalseUpgradeStatements,
+];
+
+#[test]
+fn quick_subset_with_upgrades_passes() {
+    let summary = run_campaign(FIRST_UPGRADE_SEED..FIRST_UPGRADE_SEED + 4, 2, |_| {});
+    assert_eq!(summary.failed_seeds, [0u64; 0]);
+    let uncovered = summary.list_uncovered_effects();
+    assert!(!UPGRADE_EFFECTS[..3].iter().any(|it| uncovered.contains(it)));
+}
 
 #[test]
 fn quick_subset_with_changes_passes() {
@@ -25,7 +43,8 @@ fn quick_subset_passes_and_covers_every_other_effect() {
         }
     });
     assert_eq!(summary.failed_seeds, [0u64; 0]);
-    assert_eq!(summary.list_uncovered_effects(), CHANGE_EFFECTS);
+    let expected = [&CHANGE_EFFECTS[..], &UPGRADE_EFFECTS].concat();
+    assert_eq!(summary.list_uncovered_effects(), expected);
     assert!(summary.min_faulty_tick_count >= Some(MIN_FAULTY_TICK_COUNT));
 }
 

@@ -71,9 +71,8 @@ impl Behaviour {
             Self::Peer(PeerFault::LateProposal(_)) => Effect::LateProposal,
             Self::Peer(PeerFault::PartialProposal) => Effect::PartialProposal,
             Self::Peer(PeerFault::FalseInputSets(_)) => Effect::FalseInputSets,
-            Self::Peer(PeerFault::WithheldVotes | PeerFault::FalseStatements(_)) => {
-                Effect::WithheldVotes
-            }
+            Self::Peer(PeerFault::WithheldVotes) => Effect::WithheldVotes,
+            Self::Peer(PeerFault::FalseStatements(_)) => Effect::FalseUpgradeStatements,
             Self::Peer(PeerFault::LyingStateTransfer(_)) => Effect::LyingStateTransfer,
             Self::Peer(PeerFault::Flood { .. }) => Effect::Flood,
             Self::Peer(PeerFault::Adaptive(_)) => Effect::Adaptive,

@@ -114,10 +114,7 @@ impl Host {
         let prompted = ahead.difference(std::mem::replace(&mut process.links.ahead_peers, ahead));
         let own = self.id.replica;
         for (peer, chain) in chains {
-            let is_served = world.is_correct(*peer)
-                && !(world.faults.iter()).any(|fault| {
-                    fault.disrupts_link(*peer, own) || fault.disrupts_link(own, *peer)
-                });
+            let is_served = world.is_correct(*peer) && !world.faults.disrupts_pair(*peer, own);
             if is_served && *peer != own && (is_due || prompted.contains(*peer)) {
                 let arrival = world.now + FETCH_HOP_COUNT * world.draw_link_delay(*peer, own);
                 process.links.responses.push_item(arrival, chain.clone());

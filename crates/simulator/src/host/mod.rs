@@ -11,6 +11,7 @@ mod ordering;
 pub(crate) mod processor;
 mod recovery;
 mod snapshots;
+mod upgrade;
 
 use crate::world::{HostId, World};
 use crate::{Damage, Effect, Fault, Micros, NEVER, Stop};
@@ -25,6 +26,7 @@ use ordering::OrderingThread;
 use rand::RngExt;
 use snapshots::SnapshotThread;
 use std::sync::Arc;
+use upgrade::{Conversion, UpgradeThread};
 use vumara_change::{Chain, KeySchedule};
 use vumara_consensus::{Node, NodeStatus, StartState};
 use vumara_execution::{DeviceEndpoint, Executor, Implementation, read_snapshot_chain};
@@ -33,8 +35,13 @@ use vumara_protocol::Identity;
 /// How far a correct wall clock may be from the true time.
 pub(crate) const MAX_CLOCK_SKEW_MS: i64 = 20;
 
-/// The process must stop, because a write failed, its key is replaced or a scheduled crash is due.
+/// Why the present process or conversion must end.
 pub(crate) enum Halt {
+    /// The upgrade's record is synced.
+    Upgraded {
+        is_admitted: bool,
+    },
+    Converted,
     KeyRetired,
     WriteFailed,
     CrashDue,
@@ -50,6 +57,7 @@ struct Process {
     execution: ExecutionThread,
     snapshots: SnapshotThread,
     devices: DeviceThread,
+    upgrade: UpgradeThread,
     operation_limit: OperationLimit,
     /// Present in a faulty replica.
     byzantine: Option<Byzantine>,
@@ -79,6 +87,7 @@ pub(crate) struct Host {
     disk: Disk,
     disk_copy: Disk,
     process: Option<Box<Process>>,
+    conversion: Option<Conversion>,
 }
 
 impl Host {
@@ -93,6 +102,7 @@ impl Host {
             disk: Disk::default(),
             disk_copy: Disk::default(),
             process: None,
+            conversion: None,
         }
     }
 
@@ -115,6 +125,14 @@ impl Host {
     }
 
     pub(crate) fn start_process(&mut self, world: &mut World) {
+        match self.disk.pending_upgrade {
+            None => self.start_threads(world, false),
+            Some(_) if self.conversion.is_none() => self.begin_conversion(world, false),
+            Some(_) => {}
+        }
+    }
+
+    fn start_threads(&mut self, world: &mut World, is_admitted: bool) {
         let replica = self.id.replica;
         tracing::info!(time_us = world.now, host = self.id.index(), "start");
         world.record_start(replica);
@@ -124,12 +142,12 @@ impl Host {
             .random_range(-MAX_CLOCK_SKEW_MS..=MAX_CLOCK_SKEW_MS);
         let deployment = &world.deployment;
         let mut snapshots = self.disk.snapshots.values();
-        let snapshot = snapshots.next_back();
+        let snapshot = snapshots.next_back().unwrap_or(&deployment.genesis);
         let start = StartState {
-            upgrade: Default::default(),
+            upgrade: self.create_upgrade_start(snapshot, is_admitted),
             has_version_1_genesis: world.config.has_version_1_genesis
                 && !world.config.faulty.contains(replica),
-            snapshot: Some(snapshot.unwrap_or(&deployment.genesis).clone()),
+            snapshot: Some(snapshot.clone()),
             older_snapshots: snapshots.cloned().collect(),
             records: self.disk.list_records(),
             restart_nonce: world.random.random(),
@@ -170,6 +188,7 @@ impl Host {
                 1,
             )),
             log: LogThread::default(),
+            upgrade: UpgradeThread::default(),
             snapshots: SnapshotThread::default(),
             operation_limit: OperationLimit::default(),
             byzantine: (world.config.faulty.contains(replica))
@@ -177,11 +196,15 @@ impl Host {
         }));
         world.is_running[self.id.index()] = true;
         self.store_links(world);
+        world.set_upgrade_number(self.id, self.get_upgrade_number());
+        if is_admitted {
+            world.record_admitted_successor(replica);
+        }
         let is_disk_damaged = world.safety.find_damaged().contains(replica);
         let height = world.safety.get_final_height();
-        world
-            .liveness
-            .record_start(world.now, self.id, height, is_disk_damaged);
+        if !world.is_upgrading[self.id.index()] {
+            (world.liveness).record_start(world.now, self.id, height, is_disk_damaged);
+        }
         for peer in world.hosts.clone() {
             if peer.replica != replica {
                 world.connect_hosts(self.id, peer);
@@ -192,6 +215,7 @@ impl Host {
     /// Returns whether there was a process to stop.
     pub(crate) fn stop_process(&mut self, world: &mut World, stop: Stop) -> bool {
         self.review_status(world);
+        self.abandon_conversion(world);
         let Some(process) = self.process.take() else {
             return false;
         };
@@ -204,7 +228,10 @@ impl Host {
         process
             .log
             .abandon_writes(self.id, stop, &mut self.disk, world);
-        process.snapshots.abandon_writes(&mut self.disk, world);
+        process
+            .snapshots
+            .abandon_writes(self.id, &mut self.disk, world);
+        process.upgrade.abandon_write(&mut self.disk, world);
         if stop == Stop::Kill {
             process.devices.reset_connections(self.id, world);
         }
@@ -247,11 +274,13 @@ impl Host {
     /// The earliest time at which a thread has work.
     pub(crate) fn next_deadline(&self, world: &World) -> Micros {
         let Some(process) = self.process.as_ref().filter(|_| !self.is_paused) else {
-            return NEVER;
+            let conversion = self.conversion.filter(|_| !self.is_paused);
+            return conversion.map_or(NEVER, |it| it.ends_at);
         };
         (process.compute_ordering_deadline(self.id, world))
             .min(process.execution.next_deadline())
             .min(process.log.next_deadline())
+            .min(process.upgrade.next_deadline())
             .min(process.snapshots.next_deadline())
             .min(world.device_network.host_mailboxes[self.id.index()].next_arrival())
     }
@@ -259,8 +288,9 @@ impl Host {
     /// Runs each thread that has work.
     pub(crate) fn run_threads(&mut self, world: &mut World) -> Result<(), Halt> {
         let Some(process) = &mut self.process else {
-            return Ok(());
+            return Err(Halt::Converted);
         };
+        process.upgrade.finish_write(&mut self.disk, world.now)?;
         let _span = tracing::info_span!("", time_us = world.now, host = self.id.index()).entered();
         if let Some(byzantine) = &mut process.byzantine {
             byzantine.add_behaviours(self.id, world);

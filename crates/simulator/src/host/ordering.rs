@@ -98,7 +98,7 @@ impl Process {
             }
         }
         self.poll_adversary(host, world);
-        Ok(())
+        self.export_upgrade(host, world)
     }
 
     fn poll_adversary(&mut self, host: HostId, world: &mut World) {
@@ -191,6 +191,7 @@ impl Process {
                 message,
             } => {
                 world.check_finality_vote(host.replica, &message, disk);
+                world.check_upgrade_vote(host.replica, &message, disk);
                 let now = self.read_clock(world);
                 match &mut self.byzantine {
                     Some(byzantine) => byzantine.adversary.handle_outgoing(

@@ -33,9 +33,11 @@ impl Simulation {
     fn is_disk_intact(&self, replica: ReplicaId) -> bool {
         let is_history_lost =
             |record: &LogRecord| matches!(record, LogRecord::Reservation(it) if it.is_history_lost);
+        let disk = &self.hosts[replica.index()].disk;
         self.world.is_correct(replica)
+            && !(disk.pending_upgrade.as_ref()).is_some_and(|record| record.is_history_lost)
             && !self.world.safety.find_damaged().contains(replica)
-            && !(self.hosts[replica.index()].disk.list_records().iter()).any(is_history_lost)
+            && !disk.list_records().iter().any(is_history_lost)
     }
 
     /// Recovers from the disks of `survivors`, and those of the faulty replicas. Like
@@ -59,7 +61,14 @@ impl Simulation {
             for disk in &disks {
                 evidence.add_survivor(disk.list_records().into_iter());
             }
+            let records =
+                (disks.iter()).flat_map(|it| it.upgrade.iter().chain(&it.pending_upgrade));
+            let upgraded_images: Vec<_> = records
+                .filter(|record| evidence.add_upgrade(&record.certificate).is_ok())
+                .filter_map(|record| record.snapshot.as_ref())
+                .collect();
             let snapshots: BTreeMap<_, _> = (disks.iter().flat_map(|disk| disk.snapshots.values()))
+                .chain(upgraded_images)
                 .filter(|image| evidence.is_certified(&image.checkpoint))
                 .chain([&deployment.genesis])
                 .map(|image| (image.checkpoint.batch, image))

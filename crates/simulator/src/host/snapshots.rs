@@ -28,11 +28,12 @@ impl SnapshotThread {
     }
 
     /// The write in progress is atomic, and may have completed without being reported.
-    pub(super) fn abandon_writes(mut self, disk: &mut Disk, world: &mut World) {
+    pub(super) fn abandon_writes(mut self, host: HostId, disk: &mut Disk, world: &mut World) {
         if let Some(image) = self
             .unsynced
             .pop_front_if(|_| world.random.random_ratio(1, 4))
         {
+            (world.upgrades).record_synced_snapshot(host.replica, image.checkpoint);
             disk.snapshots.insert(image.checkpoint.batch.height, image);
         }
         (world.report).count_effects(Effect::UnsyncedSnapshotLoss, self.unsynced.len() as u64);

@@ -7,9 +7,11 @@ mod safety;
 mod signing;
 mod statements;
 mod time;
+mod upgrades;
 
 pub(crate) use liveness::LivenessOracle;
 pub(crate) use repetitions::RepetitionOracle;
 pub(crate) use safety::SafetyOracle;
 pub(crate) use signing::SigningOracle;
 pub(crate) use time::TimeOracle;
+pub(crate) use upgrades::UpgradeOracle;

@@ -215,6 +215,9 @@ impl World {
         if let ExecutionEvent::Executed { batch, .. } = event {
             self.record_load_executed(replica, batch.height);
         }
+        if let ExecutionEvent::SnapshotSynced(image) = event {
+            (self.upgrades).record_synced_snapshot(replica, image.checkpoint);
+        }
         if self.config.faulty.contains(replica) {
             return;
         }

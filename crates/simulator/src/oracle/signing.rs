@@ -55,6 +55,13 @@ impl World {
         }
     }
 
+    /// Exempts the process of `replica` from the start-up rule. It stays subject to every other check,
+    /// also if its predecessor's disk was old.
+    pub(crate) fn record_admitted_successor(&mut self, replica: ReplicaId) {
+        self.signing.signers[replica.index()].is_starting = false;
+        *self.safety.get_damage(replica) = None;
+    }
+
     pub(crate) fn check_synced_record(&mut self, replica: ReplicaId, record: &LogRecord) {
         if !self.is_correct(replica) {
             return;
@@ -170,6 +177,7 @@ impl World {
 
     fn check_horizon(&mut self, replica: ReplicaId, tick: u64) {
         self.check_start_rule(replica, tick);
+        self.check_release_tick(replica, tick);
         let horizon = (self.signing.signers[replica.index()].reservation).horizon_tick;
         if tick > horizon {
             let message = format!("replica={replica} signed tick={tick} above horizon={horizon}");

@@ -15,3 +15,4 @@ mod slow_replicas;
 mod state_transfer;
 mod successive_liars;
 mod support;
+mod upgrades;

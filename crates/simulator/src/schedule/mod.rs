@@ -1,5 +1,7 @@
 //! Draws a fault schedule from a seed, and runs it.
 
+mod upgrades;
+
 use crate::fault::MAX_TOLERATED_SLOWNESS_US;
 use crate::railway::LINE_BLOCK_COUNT;
 use crate::{
@@ -19,6 +21,8 @@ use vumara_protocol::{MATCH_QUORUM, MAX_FAULTY_COUNT, REPLICA_COUNT, ReplicaId, 
 pub const MIN_FAULTY_TICK_COUNT: u64 = 100;
 /// Every seed from this one on also changes the layout or replaces keys.
 pub const FIRST_CHANGE_SEED: u64 = 1_000_000_000;
+/// Every seed from this one on upgrades the cluster, between such changes.
+pub const FIRST_UPGRADE_SEED: u64 = 3_000_000_000;
 /// Faults go on for at most this long during a key change, and a quarter of it during another.
 const MAX_CHANGE_DURATION_US: Micros = 40 * SECOND;
 const CLOCK_OFFSETS_MS: [i64; 5] = [-86_400_000, -5_000, 300, 5_000, 86_400_000];
@@ -65,6 +69,8 @@ struct Scheduler {
     has_twins: bool,
     /// The active faults that end, with their end times.
     expiries: Vec<(Micros, FaultId)>,
+    /// The fault that keeps a replica out of the upgrades.
+    absence: Option<(FaultId, ReplicaMask)>,
 }
 
 /// Runs the simulation that `seed` determines. A panic is reported as a violation.
@@ -100,6 +106,7 @@ impl Scheduler {
             simulation: Simulation::new(config).omit_serials(),
             random,
             expiries: Vec::new(),
+            absence: None,
         }
     }
 
@@ -112,8 +119,10 @@ impl Scheduler {
             self.advance_time(START_UP_US);
         }
         self.begin_lasting_faults();
-        if self.simulation.world.config.seed >= FIRST_CHANGE_SEED {
-            self.run_changes(kinds.clone(), max_gap_us);
+        match self.simulation.world.config.seed {
+            FIRST_UPGRADE_SEED.. => self.run_upgrades(&kinds),
+            FIRST_CHANGE_SEED.. => self.run_changes(kinds.clone(), max_gap_us),
+            _ => {}
         }
         let started_at = self.simulation.now();
         while self.simulation.report().violations.is_empty()
