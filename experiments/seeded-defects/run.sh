@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Applies each patch in this directory to a temporary copy of the source, and runs the simulator on
 # it. Fails unless the check that the patch names fails in at least one seed. The check `search`
-# runs one climb of the searching adversary for every 20 seeds instead.
+# runs one climb of the searching adversary for every 20 seeds instead. Seeds start at 0, or at the
+# patch's `First seed`.
 #
 # Usage: run.sh [SEED_COUNT [PATCH...]]
 #
@@ -37,7 +38,8 @@ for patch_file in "${patch_files[@]}"; do
         --manifest-path "$copy/Cargo.toml" --target-dir "$build_directory"
     run_count=$seed_count
     [ "$check" != search ] || run_count=$(((seed_count + 19) / 20))
-    seq 0 $((run_count - 1)) | xargs -P "$(nproc)" -n 1 bash -c 'run_seed "$0" "$1" "$2"' \
+    start_seed=$(sed -n 's/^First seed: //p' "$patch_file")
+    seq "${start_seed:-0}" $((start_seed + run_count - 1)) | xargs -P "$(nproc)" -n 1 bash -c 'run_seed "$0" "$1" "$2"' \
         "$build_directory/release/vumara-harness" "$check" >"$copy/output"
     patch --quiet --strip=1 --directory="$copy" --reverse <"$patch_file"
 

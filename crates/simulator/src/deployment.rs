@@ -7,22 +7,30 @@ use rand::RngExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use vumara_authority::{Configuration, Layout, Parameters};
-use vumara_execution::create_genesis;
+use vumara_execution::{ServedStatements, create_genesis};
 use vumara_history::Header;
 use vumara_protocol::{
     Cluster, ClusterId, DeviceId, DeviceKeys, DeviceRoster, Identity, KeyRange, KeyTable, MacKey,
-    MasterSecret, PublicKey, REPLICA_COUNT, ReplicaId, Signature, SignedMessage, Signer,
-    SnapshotImage, Verifier,
+    MasterSecret, PublicKey, REPLICA_COUNT, ReplicaId, Signature, SignatureDomain, SignedMessage,
+    Signer, SigningKey, SnapshotImage, Verifier,
 };
 
 /// Above the identifiers that the changes of one run add.
 const MAX_ADDED_DEVICE_COUNT: u32 = 1024;
+/// The signatures that a client verifies.
+const DEVICE_DOMAINS: [SignatureDomain; 3] = [
+    SignatureDomain::AnswerRoot,
+    SignatureDomain::DeviceKey,
+    SignatureDomain::SecretId,
+];
 
 /// Signs with keyed BLAKE3, at a hundredth of the cost of Ed25519. Faulty replicas get only their
 /// own [`Signer`], so they cannot forge.
 #[derive(Clone)]
 struct HashKey {
     key: [u8; 32],
+    /// Signs for devices in a recovered epoch, since a client takes Ed25519 keys from the manifest.
+    ed25519_key: Option<SigningKey>,
     /// See [`Deployment::take_signature_cost`].
     cost_ns: Arc<AtomicU64>,
 }
@@ -30,6 +38,13 @@ struct HashKey {
 impl HashKey {
     fn compute_signature(&self, message: &[u8], cost_ns: u64) -> Signature {
         self.cost_ns.fetch_add(cost_ns, Ordering::Relaxed);
+        if let Some(key) = &self.ed25519_key
+            && DEVICE_DOMAINS
+                .iter()
+                .any(|it| message.first() == Some(&(*it as u8)))
+        {
+            return key.sign_message(message);
+        }
         let mut bytes = [0; 64];
         bytes[..32].copy_from_slice(blake3::keyed_hash(&self.key, message).as_bytes());
         bytes.copy_within(..32, 32);
@@ -61,6 +76,7 @@ impl Verifier for HashVerifier {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Deployment {
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) configuration: Configuration,
@@ -70,14 +86,23 @@ pub(crate) struct Deployment {
     /// The secrets in the replicas' present key files.
     pub(crate) master_secrets: [MasterSecret; REPLICA_COUNT],
     pub(crate) key_tables: [Arc<KeyTable>; REPLICA_COUNT],
+    /// The manifest of a recovered epoch, which its replicas serve.
+    pub(crate) statements: Arc<ServedStatements>,
+    /// What its faulty replicas serve instead.
+    pub(crate) false_statements: Arc<ServedStatements>,
     signing_keys: [HashKey; REPLICA_COUNT],
 }
 
 impl Deployment {
     pub(crate) fn new(config: &Config, random: &mut Random) -> Self {
-        let block_count = LINE_BLOCK_COUNT + config.spare_block_count;
+        let layout = Layout::straight_line(LINE_BLOCK_COUNT + config.spare_block_count);
+        Self::with_layout(config, Arc::new(layout), random)
+    }
+
+    pub(crate) fn with_layout(config: &Config, layout: Arc<Layout>, random: &mut Random) -> Self {
+        let block_count = layout.block_count();
         let configuration = Configuration {
-            layout: Arc::new(Layout::straight_line(block_count)),
+            layout,
             parameters: Parameters {
                 report_interval_ms: REPORT_INTERVAL_MS,
                 report_max_age_ms: 4 * REPORT_INTERVAL_MS,
@@ -97,6 +122,7 @@ impl Deployment {
         let cost_ns = Arc::<AtomicU64>::default();
         let signing_keys = std::array::from_fn(|_| HashKey {
             key: random.random(),
+            ed25519_key: None,
             cost_ns: cost_ns.clone(),
         });
         let id = ClusterId(random.random());
@@ -122,8 +148,24 @@ impl Deployment {
             initial_secrets: master_secrets,
             master_secrets,
             key_tables: Default::default(),
+            statements: Arc::default(),
+            false_statements: Arc::default(),
             signing_keys,
         }
+    }
+
+    /// Gives every replica a new signing key, and returns the public keys that devices use.
+    pub(crate) fn renew_signing_keys(&mut self, random: &mut Random) -> [PublicKey; REPLICA_COUNT] {
+        let cost_ns = Arc::<AtomicU64>::default();
+        let public_keys = self.signing_keys.each_mut().map(|it| {
+            (it.key, it.cost_ns) = (random.random(), cost_ns.clone());
+            it.ed25519_key
+                .insert(SigningKey::from_seed(it.key))
+                .public_key()
+        });
+        Arc::make_mut(&mut self.cluster).verifier =
+            Arc::new(HashVerifier(self.signing_keys.clone()));
+        public_keys
     }
 
     /// Returns the nanoseconds that Ed25519 would have taken for all keys since the last call.

@@ -144,7 +144,8 @@ impl ClientProcess {
                     let bytes = self.client.get_output(connection).to_vec();
                     self.client
                         .consume_output(world.now, connection, bytes.len());
-                    world.safety.record_sent_opens(&bytes);
+                    // Probes have no client event.
+                    (world.safety).record_sent_inputs(&bytes, |kind| kind == InputKind::Open);
                     (connection, Segment::Bytes(bytes))
                 }
             };
@@ -173,9 +174,9 @@ pub(crate) struct Fleet {
 }
 
 impl Fleet {
-    pub(crate) fn new(world: &mut World) -> Self {
+    pub(crate) fn new(world: &mut World, client_count: usize) -> Self {
         Self {
-            clients: (0..CLIENT_COUNT)
+            clients: (0..client_count)
                 .map(|index| ClientProcess::start(index, 0, world))
                 .collect(),
             railway: Railway::new(),
@@ -196,8 +197,8 @@ impl Fleet {
     }
 
     pub(crate) fn next_deadline(&self, client_index: usize, world: &World) -> Micros {
-        (world.device_network.client_mailboxes[client_index].next_arrival())
-            .min(self.clients[client_index].deadline)
+        let mailbox = &world.device_network.client_mailboxes[client_index];
+        (self.clients.get(client_index)).map_or(NEVER, |it| it.deadline.min(mailbox.next_arrival()))
     }
 
     /// When the oldest unanswered input was scheduled.

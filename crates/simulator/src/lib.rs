@@ -4,6 +4,7 @@
 //! [`run_seed`] draws a configuration and a fault schedule from a seed. A test that needs one exact
 //! schedule drives a [`Simulation`] itself.
 
+mod areas;
 mod campaign;
 mod config;
 mod deployment;
@@ -35,7 +36,8 @@ pub use fault::{Behaviour, Damage, Fault, FaultId, Healing, LinkSet, MessageKind
 pub use network::Delivery;
 pub use report::{Check, Effect, Report, Violation, Waits};
 pub use schedule::{
-    FIRST_CHANGE_SEED, FIRST_UPGRADE_SEED, MIN_FAULTY_TICK_COUNT, run_seed, run_seed_variant,
+    FIRST_AREA_SEED, FIRST_CHANGE_SEED, FIRST_UPGRADE_SEED, MIN_FAULTY_TICK_COUNT, run_seed,
+    run_seed_variant,
 };
 pub use search::{Attack, Outcome, Profile, climb_strategies};
 pub use simulation::Simulation;

@@ -1,10 +1,14 @@
 //! The event loop, and the interface for schedules.
 
+use crate::deployment::Deployment;
 use crate::fleet::Fleet;
 use crate::host::Host;
 use crate::injection::Injections;
 use crate::world::{HostId, World};
-use crate::{CLIENT_COUNT, Check, Config, Delivery, MILLISECOND, Micros, Report, SECOND, Waits};
+use crate::{
+    CLIENT_COUNT, Check, Config, Delivery, MILLISECOND, Micros, Random, Report, SECOND, Waits,
+};
+use rand::SeedableRng;
 use std::rc::Rc;
 use vumara_consensus::message::Message;
 use vumara_consensus::timing::FIRST_TICK;
@@ -33,14 +37,27 @@ pub struct Simulation {
 impl Simulation {
     /// Starts every replica from genesis, and every client, at time 0.
     pub fn new(config: Config) -> Self {
-        tracing::info!(?config);
-        let mut world = World::new(config);
+        let mut random = Random::seed_from_u64(config.seed);
+        let deployment = Deployment::new(&config, &mut random);
+        Self::start(World::new(config, deployment, random), CLIENT_COUNT)
+    }
+
+    /// Starts the replicas at `now`, for devices that the caller connects.
+    pub(crate) fn without_clients(config: Config, deployment: Deployment, now: Micros) -> Self {
+        let random = Random::seed_from_u64(config.seed);
+        let mut world = World::new(config, deployment, random);
+        world.now = now;
+        Self::start(world, 0)
+    }
+
+    fn start(mut world: World, client_count: usize) -> Self {
+        tracing::info!(config = ?world.config);
         let mut simulation = Self {
             hosts: world.hosts.iter().copied().map(Host::new).collect(),
-            fleet: Fleet::new(&mut world),
+            fleet: Fleet::new(&mut world, client_count),
+            next_check_at: world.now,
             world,
             injections: Injections::default(),
-            next_check_at: 0,
             counted_tick: 0,
             instant_step_count: 0,
         };
@@ -320,22 +337,22 @@ impl Simulation {
             );
             self.world.add_violation(Check::CatchUp, message);
         }
+        self.review_replicas();
+        self.fleet.check_history(&mut self.world);
+        self.world.report
+    }
+
+    /// Completes the report's part about the replicas. Call it once, at the end.
+    pub(crate) fn review_replicas(&mut self) {
         self.count_faulty_ticks();
-        let Self {
-            mut world,
-            hosts,
-            fleet,
-            ..
-        } = self;
-        hosts.iter().for_each(|host| host.review_status(&mut world));
+        let world = &mut self.world;
+        self.hosts.iter().for_each(|host| host.review_status(world));
         for entry in &world.behaviours {
             world.report.count_effects(
                 entry.behaviour.get_effect(),
                 entry.switch.get_effect_count(),
             );
         }
-        fleet.check_history(&mut world);
         world.report.duration_us = world.now;
-        world.report
     }
 }

@@ -14,7 +14,7 @@ use crate::simulation::CATCH_UP_LIMIT_US;
 use crate::{
     Behaviour, Check, Config, Effect, FaultId, MILLISECOND, Micros, NEVER, Random, Report, Waits,
 };
-use rand::{RngExt, SeedableRng};
+use rand::RngExt;
 use std::ops::Range;
 use std::sync::Arc;
 use vumara_adversary::FaultSwitch;
@@ -86,9 +86,7 @@ pub(crate) struct World {
 }
 
 impl World {
-    pub(crate) fn new(config: Config) -> Self {
-        let mut random = Random::seed_from_u64(config.seed);
-        let deployment = Deployment::new(&config, &mut random);
+    pub(crate) fn new(config: Config, deployment: Deployment, random: Random) -> Self {
         let twins = (config.faulty.iter().filter(|_| config.has_twins)).map(|replica| HostId {
             replica,
             is_twin: true,

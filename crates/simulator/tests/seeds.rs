@@ -1,7 +1,8 @@
 //! The fixed quick subset of the seeds.
 
 use vumara_simulator::{
-    Effect, FIRST_CHANGE_SEED, FIRST_UPGRADE_SEED, MIN_FAULTY_TICK_COUNT, run_campaign, run_seed,
+    Effect, FIRST_AREA_SEED, FIRST_CHANGE_SEED, FIRST_UPGRADE_SEED, MIN_FAULTY_TICK_COUNT,
+    run_campaign, run_seed,
 };
 
 const CHANGE_EFFECTS: [Effect; 4] = [
@@ -18,6 +19,23 @@ const UPGRADE_EFFECTS: [Effect; 5] = [
     Effect::MissingProgram,
     Effect::FalseUpgradeStatements,
 ];
+
+const AREA_EFFECTS: [Effect; 6] = [
+    Effect::BorderCrossing,
+    Effect::DeadArea,
+    Effect::RestoredStop,
+    Effect::Recovery,
+    Effect::AdoptedEpoch,
+    Effect::MovementInEndedEpoch,
+];
+
+#[test]
+fn quick_subset_with_areas_passes() {
+    let summary = run_campaign(FIRST_AREA_SEED..FIRST_AREA_SEED + 6, 2, |_| {});
+    assert_eq!(summary.failed_seeds, [0u64; 0]);
+    let uncovered = summary.list_uncovered_effects();
+    assert!(!AREA_EFFECTS[..5].iter().any(|it| uncovered.contains(it)));
+}
 
 #[test]
 fn quick_subset_with_upgrades_passes() {
@@ -43,14 +61,14 @@ fn quick_subset_passes_and_covers_every_other_effect() {
         }
     });
     assert_eq!(summary.failed_seeds, [0u64; 0]);
-    let expected = [&CHANGE_EFFECTS[..], &UPGRADE_EFFECTS].concat();
+    let expected = [&CHANGE_EFFECTS[..], &UPGRADE_EFFECTS, &AREA_EFFECTS].concat();
     assert_eq!(summary.list_uncovered_effects(), expected);
     assert!(summary.min_faulty_tick_count >= Some(MIN_FAULTY_TICK_COUNT));
 }
 
 #[test]
 fn equal_seeds_give_equal_traces() {
-    for seed in 0..8 {
+    for seed in (0..8).chain([FIRST_AREA_SEED + 1]) {
         assert_eq!(run_seed(seed), run_seed(seed), "seed={seed}");
     }
     assert_ne!(run_seed(0).trace_hash, run_seed(1).trace_hash);

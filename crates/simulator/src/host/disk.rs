@@ -26,8 +26,8 @@ impl Disk {
         self.log.extend(records);
     }
 
-    pub(crate) fn list_records(&self) -> Vec<LogRecord> {
-        self.log.iter().map(|(_, record)| record.clone()).collect()
+    pub(crate) fn iter_records(&self) -> impl Iterator<Item = &LogRecord> {
+        self.log.iter().map(|(_, record)| record)
     }
 
     pub(crate) fn has_batch(&self, id: &BatchId) -> bool {

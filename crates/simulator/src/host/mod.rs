@@ -144,12 +144,12 @@ impl Host {
         let mut snapshots = self.disk.snapshots.values();
         let snapshot = snapshots.next_back().unwrap_or(&deployment.genesis);
         let start = StartState {
-            upgrade: self.create_upgrade_start(snapshot, is_admitted),
+            upgrade: self.create_upgrade_start(snapshot, deployment.cluster.epoch, is_admitted),
             has_version_1_genesis: world.config.has_version_1_genesis
                 && !world.config.faulty.contains(replica),
             snapshot: Some(snapshot.clone()),
             older_snapshots: snapshots.cloned().collect(),
-            records: self.disk.list_records(),
+            records: self.disk.iter_records().cloned().collect(),
             restart_nonce: world.random.random(),
             wall_clock_ms: wall_clock_ms.saturating_add_signed(skew_ms),
         };
@@ -160,8 +160,12 @@ impl Host {
         let implementation = self.defects.wrap_implementation(implementation);
         let configuration = deployment.configuration.clone();
         let secret = deployment.master_secrets[replica.index()];
-        let endpoint = DeviceEndpoint::new(identity.clone(), secret, 0)
+        let mut endpoint = DeviceEndpoint::new(identity.clone(), secret, 0)
             .with_key_table(deployment.key_tables[replica.index()].clone());
+        endpoint.set_statements(match world.config.faulty.contains(replica) {
+            true => &deployment.false_statements,
+            false => &deployment.statements,
+        });
         let schedule = self.load_schedule(deployment);
         let snapshot_chain = (start.snapshot.as_ref())
             .and_then(|image| read_snapshot_chain(image, &identity.cluster));

@@ -5,12 +5,21 @@ use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use std::collections::BTreeMap;
 use vumara_change::{Chain, KeySchedule};
-use vumara_consensus::{BatchChain, Evidence, LogRecord};
+use vumara_consensus::{BatchChain, Evidence, LogRecord, MissingHistory};
 use vumara_execution::{ExecutionError, Implementation, StateMachine};
-use vumara_protocol::{BatchId, MATCH_QUORUM, ReplicaId, SnapshotImage};
+use vumara_protocol::{BatchId, MATCH_QUORUM, ReplicaId, ReplicaMask, SnapshotImage};
 
 /// One periodic check in this many tries a recovery.
 const MEAN_CHECK_COUNT: u32 = 8;
+
+/// Returns the highest tick of a set or of statements.
+fn find_tick(record: &LogRecord) -> Option<u64> {
+    match record {
+        LogRecord::Set(set) => Some(set.tick),
+        LogRecord::Statements(statements) => statements.iter().map(|it| it.tick).max(),
+        _ => None,
+    }
+}
 
 impl Simulation {
     /// Call it periodically. It has its own random numbers, so it changes no schedule.
@@ -37,18 +46,33 @@ impl Simulation {
         self.world.is_correct(replica)
             && !(disk.pending_upgrade.as_ref()).is_some_and(|record| record.is_history_lost)
             && !self.world.safety.find_damaged().contains(replica)
-            && !disk.list_records().iter().any(is_history_lost)
+            && !disk.iter_records().any(is_history_lost)
     }
 
-    /// Recovers from the disks of `survivors`, and those of the faulty replicas. Like
+    fn check_recovery(&self, survivors: &[ReplicaId]) -> Result<(), String> {
+        match self.recover_chain(survivors, self.world.safety.faulty)? {
+            (_, chain, None) => self.check_certified_answers(&chain),
+            (_, _, Some(missing)) => Err(missing.to_string()),
+        }
+    }
+
+    /// Returns the last state that a recovery from `survivors` reaches, whatever it loses.
+    pub(crate) fn recover_state(&self, survivors: &[ReplicaId]) -> Result<StateMachine, String> {
+        let (base, chain, _) = self.recover_chain(survivors, ReplicaMask::default())?;
+        (self.execute_chain(base, &chain)).map_err(|it| it.to_string())
+    }
+
+    /// Recovers from the disks of `survivors`, and those of the `faulty` replicas. Like
     /// `vumara recover`, it starts with the links that those disks store, and repeats while the
     /// recovered state knows a further one.
-    fn check_recovery(&self, survivors: &[ReplicaId]) -> Result<(), String> {
+    fn recover_chain(
+        &self,
+        survivors: &[ReplicaId],
+        faulty: ReplicaMask,
+    ) -> Result<(&SnapshotImage, BatchChain, Option<MissingHistory>), String> {
         let deployment = &self.world.deployment;
         let disks: Vec<_> = (self.hosts.iter())
-            .filter(|it| {
-                survivors.contains(&it.id.replica) || !self.world.is_correct(it.id.replica)
-            })
+            .filter(|it| survivors.contains(&it.id.replica) || faulty.contains(it.id.replica))
             .map(|host| &host.disk)
             .collect();
         let schedule = KeySchedule::new(Chain::new(deployment.cluster.clone()));
@@ -59,7 +83,11 @@ impl Simulation {
             let cluster = schedule.create_ordering_cluster(None);
             let mut evidence = Evidence::new(&cluster);
             for disk in &disks {
-                evidence.add_survivor(disk.list_records().into_iter());
+                evidence.add_survivor(
+                    disk.iter_records()
+                        .filter(|it| find_tick(it).is_none())
+                        .cloned(),
+                );
             }
             let records =
                 (disks.iter()).flat_map(|it| it.upgrade.iter().chain(&it.pending_upgrade));
@@ -75,6 +103,10 @@ impl Simulation {
                 .collect();
             let chain = evidence.find_chain(&snapshots.keys().copied().collect());
             let mut chain = (chain.map_err(|it| it.to_string())?).ok_or("no batch is reachable")?;
+            // A log holds thousands of ticks, and only those after the certified batches have an effect.
+            let tip_tick = Some(chain.get_tip().view);
+            let records = disks.iter().flat_map(|disk| disk.iter_records());
+            evidence.add_survivor(records.filter(|it| find_tick(it) > tip_tick).cloned());
             let missing = (evidence.extend_chain(&mut chain, survivors.len()))
                 .map_err(|it| it.to_string())?;
             // Execution is slow, and is needed only if a replica has executed a link that `schedule` lacks.
@@ -86,10 +118,7 @@ impl Simulation {
                     continue;
                 }
             }
-            return match missing {
-                None => self.check_certified_answers(&chain),
-                Some(missing) => Err(missing.to_string()),
-            };
+            return Ok((snapshots[&chain.base], chain, missing));
         }
     }
 

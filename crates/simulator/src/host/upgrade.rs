@@ -109,12 +109,13 @@ impl Host {
     pub(super) fn create_upgrade_start(
         &self,
         snapshot: &SnapshotImage,
+        epoch: u32,
         is_admitted: bool,
     ) -> UpgradeStart {
         UpgradeStart {
             last_batch: (self.disk.upgrade.as_ref())
                 .map(|record| record.certificate.statement.checkpoint.batch),
-            scheduled: read_snapshot_changes(snapshot).and_then(|it| it.find_last_upgrade(0)),
+            scheduled: read_snapshot_changes(snapshot).and_then(|it| it.find_last_upgrade(epoch)),
             is_admitted,
         }
     }

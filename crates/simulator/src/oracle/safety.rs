@@ -92,8 +92,12 @@ impl SafetyOracle {
         }
     }
 
-    /// Records the opens in `frames`, which a client wrote, because probes have no client event.
-    pub(crate) fn record_sent_opens(&mut self, mut frames: &[u8]) {
+    /// Records the inputs in `frames`, which a client wrote, whose kind `is_recorded`.
+    pub(crate) fn record_sent_inputs(
+        &mut self,
+        mut frames: &[u8],
+        is_recorded: fn(InputKind) -> bool,
+    ) {
         while let Some(frame) =
             DeviceFrame::parse(&mut frames).expect("a client writes valid frames")
         {
@@ -105,10 +109,8 @@ impl SafetyOracle {
                 }
                 _ => {}
             }
-            let opens = inputs
-                .iter()
-                .filter(|input| input.header.kind == InputKind::Open);
-            self.sent_inputs.extend(opens.map(Input::from));
+            let recorded = inputs.iter().filter(|input| is_recorded(input.header.kind));
+            self.sent_inputs.extend(recorded.map(Input::from));
         }
     }
 

@@ -69,9 +69,8 @@ impl World {
         let holders = holders.unwrap_or_default().union(self.config.faulty);
         let is_confirmed = (oracle.confirmed.iter()).any(|it| statement.matches_upgrade(it));
         let is_newer = statement.number > self.network.upgrade_numbers[replica.index()];
-        if !self.config.faulty.contains(replica)
-            && !(is_confirmed && is_newer && holders.len() >= SIGNER_COUNT)
-        {
+        let is_justified = is_confirmed && is_newer && holders.len() >= SIGNER_COUNT;
+        if !is_justified && !self.config.faulty.contains(replica) {
             let message = format!(
                 "replica={replica} follows {statement:?}: is_confirmed={is_confirmed} \
                  is_newer={is_newer} holders={holders:?}"

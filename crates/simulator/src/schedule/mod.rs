@@ -1,5 +1,6 @@
 //! Draws a fault schedule from a seed, and runs it.
 
+mod area;
 mod upgrades;
 
 use crate::fault::MAX_TOLERATED_SLOWNESS_US;
@@ -23,6 +24,8 @@ pub const MIN_FAULTY_TICK_COUNT: u64 = 100;
 pub const FIRST_CHANGE_SEED: u64 = 1_000_000_000;
 /// Every seed from this one on upgrades the cluster, between such changes.
 pub const FIRST_UPGRADE_SEED: u64 = 3_000_000_000;
+/// Every seed from this one on runs a network of areas instead, in some of them with recoveries.
+pub const FIRST_AREA_SEED: u64 = 4_000_000_000;
 /// Faults go on for at most this long during a key change, and a quarter of it during another.
 const MAX_CHANGE_DURATION_US: Micros = 40 * SECOND;
 const CLOCK_OFFSETS_MS: [i64; 5] = [-86_400_000, -5_000, 300, 5_000, 86_400_000];
@@ -60,8 +63,8 @@ enum Event {
     SuccessiveLiars,
 }
 
-struct Scheduler {
-    simulation: Simulation,
+pub(crate) struct Scheduler {
+    pub(crate) simulation: Simulation,
     random: Random,
     /// For the faults of [`Self::inject_device_faults`], so that they leave the others in place.
     device_random: Random,
@@ -80,15 +83,17 @@ pub fn run_seed(seed: u64) -> Report {
 
 /// Runs the faults of `seed` with other delays and keys, unless `variant` is 0.
 pub fn run_seed_variant(seed: u64, variant: u64) -> Report {
-    catch_unwind(AssertUnwindSafe(|| Scheduler::new(seed, variant).run())).unwrap_or_else(
-        |payload| {
-            let message = (payload.downcast_ref::<String>().map(String::as_str))
-                .or(payload.downcast_ref::<&str>().copied());
-            let mut report = Report::new(seed);
-            report.add_violation(0, Check::Panic, message.unwrap_or("no message").into());
-            report
-        },
-    )
+    let run_schedule = || match seed {
+        FIRST_AREA_SEED.. => crate::areas::run_schedule(seed, variant),
+        _ => Scheduler::new(seed, variant).run(),
+    };
+    catch_unwind(AssertUnwindSafe(run_schedule)).unwrap_or_else(|payload| {
+        let message = (payload.downcast_ref::<String>().map(String::as_str))
+            .or(payload.downcast_ref::<&str>().copied());
+        let mut report = Report::new(seed);
+        report.add_violation(0, Check::Panic, message.unwrap_or("no message").into());
+        report
+    })
 }
 
 impl Scheduler {
@@ -97,13 +102,18 @@ impl Scheduler {
         // The simulation uses stream 0 of the same seed.
         random.set_stream(1);
         let config = Config::draw(seed + variant, &mut random);
+        Self::with_simulation(Simulation::new(config).omit_serials(), seed, random)
+    }
+
+    fn with_simulation(simulation: Simulation, seed: u64, random: Random) -> Self {
+        let config = &simulation.world.config;
         let mut device_random = Random::seed_from_u64(seed);
         device_random.set_stream(u64::MAX);
         Self {
             device_random,
             faulty: config.faulty,
             has_twins: config.has_twins,
-            simulation: Simulation::new(config).omit_serials(),
+            simulation,
             random,
             expiries: Vec::new(),
             absence: None,
@@ -159,7 +169,7 @@ impl Scheduler {
             let last_end = self.expiries.iter().map(|expiry| expiry.0).max();
             self.advance_time(last_end.unwrap_or(0).saturating_sub(self.simulation.now()));
         }
-        (self.expiries.drain(..)).for_each(|(_, id)| self.simulation.end_fault(id));
+        self.end_faults();
         let has_keys = |simulation: &Simulation| simulation.world.operator.replacing.is_empty();
         if self.simulation.report().violations.is_empty()
             && !self.simulation.run_until(MAX_DURATION_US, has_keys)
@@ -259,7 +269,12 @@ impl Scheduler {
         self.simulation.end_fault(id);
     }
 
-    fn advance_time(&mut self, duration_us: Micros) {
+    /// Ends the faults that have an end time.
+    pub(crate) fn end_faults(&mut self) {
+        (self.expiries.drain(..)).for_each(|(_, id)| self.simulation.end_fault(id));
+    }
+
+    pub(crate) fn advance_time(&mut self, duration_us: Micros) {
         let end = self.simulation.now() + duration_us;
         self.expiries
             .sort_by_key(|(time, _)| std::cmp::Reverse(*time));
@@ -311,7 +326,7 @@ impl Scheduler {
         self.random.random_range(MILLISECOND..max_ms * MILLISECOND)
     }
 
-    fn inject_fault(&mut self, fault: Fault, duration_us: Micros) {
+    pub(crate) fn inject_fault(&mut self, fault: Fault, duration_us: Micros) {
         let id = self.simulation.begin_fault(fault);
         self.expiries
             .push((self.simulation.now() + duration_us, id));

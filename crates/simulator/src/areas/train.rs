@@ -1,0 +1,190 @@
+//! A train's application. It shuttles between its neighbours, and stands on one block or two.
+
+use super::area::Area;
+use super::line::{get_area, get_position, get_segment};
+use super::process::{DeviceProcess, derive_keys};
+use crate::{MILLISECOND, Micros, Random};
+use rand::RngExt;
+use vumara_client::{NetworkRequest, NetworkTrainHandle};
+use vumara_layout::{AreaId, NetworkSegment};
+use vumara_protocol::DeviceClass;
+
+/// Each process has one train.
+pub(super) const HANDLE: NetworkTrainHandle = NetworkTrainHandle(0);
+const MAX_INTERVAL_US: Micros = 400 * MILLISECOND;
+const MAX_EXTENSION_LENGTH: u32 = 6;
+
+/// What a train asks for.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Intention {
+    pub(super) is_upward: bool,
+    /// The last position of its path, unless the train is beyond that.
+    pub(super) destination: u32,
+    /// By position.
+    pub(super) marks: u64,
+}
+
+pub(super) struct Train {
+    /// The positions that it occupies, from its rear forward.
+    pub(super) positions: Vec<u32>,
+    pub(super) intention: Intention,
+    /// It then keeps its intention, and enters no block.
+    pub(super) is_standing: bool,
+    pub(super) due_at: Micros,
+}
+
+impl Train {
+    pub(super) fn new(position: u32) -> Self {
+        Self {
+            positions: vec![position],
+            intention: Intention {
+                destination: position,
+                ..Intention::default()
+            },
+            is_standing: false,
+            due_at: 0,
+        }
+    }
+
+    pub(super) fn open_sessions(
+        index: u32,
+        now: Micros,
+        process: &mut DeviceProcess,
+        areas: &[Area],
+    ) {
+        let keys = areas
+            .iter()
+            .map(|it| derive_keys(it, DeviceClass::Train(index)));
+        let (client, keys) = (&mut process.client, (0..).map(AreaId).zip(keys).collect());
+        let group = client.add_group();
+        (client.add_train(now, group, keys)).expect("the keys are the train's");
+        (process.files.stops.iter()).for_each(|area| client.restore_stop(HANDLE, *area));
+    }
+
+    pub(super) fn get_front(&self) -> u32 {
+        self.positions[self.positions.len() - 1]
+    }
+
+    pub(super) fn list_permitted_positions(
+        &self,
+        now: Micros,
+        process: &DeviceProcess,
+    ) -> Vec<u32> {
+        let is_occupying =
+            |it: NetworkSegment| self.positions.contains(&get_position(it.area, it.segment));
+        let blocks = process
+            .client
+            .get_permitted_blocks(now, HANDLE, is_occupying);
+        Vec::from_iter(
+            blocks
+                .iter()
+                .map(|it| get_position(it.area, it.held.segment)),
+        )
+    }
+
+    /// Returns the positions from the rear to the destination.
+    pub(super) fn list_path_positions(&self) -> Vec<u32> {
+        let (rear, front, destination) = (
+            self.positions[0],
+            self.get_front(),
+            self.intention.destination,
+        );
+        match self.intention.is_upward {
+            true => (rear..=destination.max(front)).collect(),
+            false => (destination.min(front)..=rear).rev().collect(),
+        }
+    }
+
+    /// Clears the rear's block, or enters the next one if that is permitted. Returns the position
+    /// whose occupation has changed.
+    pub(super) fn advance(&mut self, now: Micros, process: &DeviceProcess) -> Option<u32> {
+        if self.positions.len() > 1 {
+            return Some(self.positions.remove(0));
+        }
+        let next = *self.list_path_positions().get(1)?;
+        let is_entered =
+            !self.is_standing && self.list_permitted_positions(now, process).contains(&next);
+        self.positions.extend(is_entered.then_some(next));
+        is_entered.then_some(next)
+    }
+
+    /// A train can stop at once, so it obeys every recall. It reverses only on one block.
+    fn draw_intention(
+        &mut self,
+        process: &DeviceProcess,
+        position_count: u32,
+        random: &mut Random,
+    ) {
+        let (front, intention) = (self.get_front(), &mut self.intention);
+        if process.client.find_recalled_block(HANDLE).is_some() {
+            intention.destination = front;
+        } else if self.positions.len() == 1
+            && (intention.destination == front || random.random_ratio(1, 5))
+        {
+            let length = random.random_range(1..=MAX_EXTENSION_LENGTH);
+            intention.is_upward = random.random();
+            intention.destination = match intention.is_upward {
+                true => (front + length).min(position_count - 1),
+                false => front.saturating_sub(length),
+            };
+            intention.marks = random.random::<u64>() | 1 << intention.destination;
+        }
+    }
+
+    pub(super) fn send_request(
+        &mut self,
+        now: Micros,
+        process: &mut DeviceProcess,
+        position_count: u32,
+        random: &mut Random,
+    ) {
+        self.due_at = now + random.random_range(MAX_INTERVAL_US / 10..MAX_INTERVAL_US);
+        if !self.is_standing {
+            self.draw_intention(process, position_count, random);
+        }
+        let request = self.create_request(process);
+        tracing::debug!(time_us = now, positions = ?self.positions, ?request);
+        (process.client.send_request(now, HANDLE, &request)).expect("the path is connected");
+    }
+
+    fn create_request(&self, process: &DeviceProcess) -> NetworkRequest {
+        let to_path = |positions: &[u32]| {
+            Vec::from_iter(
+                positions
+                    .iter()
+                    .map(|it| get_segment(*it, self.intention.is_upward)),
+            )
+        };
+        let find_reply = |position| process.client.get_train_reply(HANDLE, get_area(position));
+        let is_held = |position: &u32| {
+            let mut held = find_reply(*position)
+                .into_iter()
+                .flat_map(|it| &it.authority);
+            held.any(|it| get_position(get_area(*position), it.segment) == *position)
+        };
+        match self
+            .positions
+            .iter()
+            .find(|it| !is_held(it))
+            .map(|it| find_reply(*it))
+        {
+            // A recovery has lost the train's last moves, so it gives up its former blocks.
+            Some(Some(reply)) if !reply.authority.is_empty() => NetworkRequest::Move {
+                path: Vec::new(),
+                marks: 0,
+            },
+            Some(_) => NetworkRequest::Register {
+                path: to_path(&self.positions),
+            },
+            None => {
+                let positions = self.list_path_positions();
+                let marks = (positions.iter().enumerate())
+                    .map(|(index, position)| (self.intention.marks >> position & 1) << index);
+                NetworkRequest::Move {
+                    marks: marks.sum(),
+                    path: to_path(&positions),
+                }
+            }
+        }
+    }
+}
