@@ -2,6 +2,24 @@
 //!
 //! This module runs on the main thread, which waits for the node's export and then executes the
 //! incoming program. To the other threads that is a crash, which they survive at any point.
+//!
+//! - **Trial:** A replica runs each program in `programs/` on its newest snapshot and its files, at
+//!   the lowest priority, and signs a statement if that succeeds. It repeats this after each start
+//!   and change. At most 4 programs can be staged: delete the others' files.
+//! - **Change:** It carries the statements of at least 5 replicas, and changes nothing else. It
+//!   fixes the release's *last tick*, 2,049 to 2,112 ticks later: about 4 s on one site and 20 s on
+//!   four. It cannot be withdrawn, and other changes are refused until it is in force.
+//! - **Certificate:** No replica signs a later tick. Each syncs the state after the last one, and
+//!   signs it with the program's digest. Five signatures are the certificate, which replicas pass
+//!   on and serve on the device port.
+//! - **Restart:** With the certificate, a replica syncs that state to `data/upgrade-pending`, and
+//!   executes the program. It keeps its process identifier and its device listener. Devices
+//!   reconnect.
+//! - **Conversion:** The new program replaces the log and the snapshots with that file's content,
+//!   and signs nothing until it has finished. After a crash it starts over.
+//!
+//! A replica that was voting skips the start-up rule, because no earlier process of it can have
+//! signed a later tick.
 
 mod import;
 mod trial;
