@@ -330,3 +330,30 @@ seeds, and `requests_keep_the_deadline_while_the_links_are_overloaded` includes 
 | Later repairs in the first 500 ms | 480 |
 
 None was kept: each removes a way to recover or is a rule for one schedule, and all but the last still missed the deadline.
+
+## Seeded defects and the last searches of 0.4.0
+
+The longest recent search ran 18,170 new seeds, 2,670 of them with changes, on a 32-core machine at about 36 seeds a second. **None shows a wrong answer or lost data, and 4 miss
+the deadline,** by up to 2,176 ms. The [journal](simulation.md#search-with-notifications-and-receipts) lists their causes, which were changed afterwards.
+Of 4,000 further seeds on commit `c49e0402`, at about 14 a second, none shows a wrong answer or lost data, and [one misses the deadline](../README.md#known-issues). The target is no miss in 100,000 seeds, and has not been shown.
+
+| Defect | Named check | Failing seeds of 1,000 |
+|---|---|---|
+| 4 votes decide or reject | `certificate_conflict` | 75 |
+| 3 echoes notarize | `certificate_conflict` | 516 |
+| A yes without evidence | `certificate_conflict` | 454 |
+| 4 absent echoes exclude | `agreement` | 2 |
+| A duplicate signer counts | `agreement` | 24 |
+| A vote before its sync | `vote_durability` | 1,000 |
+| A rejoin without the window | `vote_durability` | 4 of 100 |
+| No horizon | `vote_conflict` | 545 |
+| An input on 2 listings | `input_authenticity` | 21 |
+| An echo of a forwarded set | `input_authenticity` | 223 |
+| A certificate of 2 replies | `history` | 1,000 |
+| A device acts on 2 notifications | `notification_load` | 19 of 100 |
+| A repetition renews the permission | `repetition` | 76 of 100 |
+| Ages in logical time | `report_age` | 23 of 200 |
+| No relay of notarizations | `search` | 4 of 8 climbs, up to 213 ms on four sites |
+| Late echoes count | `search` | 3 of 8 climbs, up to 223 ms |
+
+With 3 colluding replicas, the checks report a fork, wrong replies, a shared permission and the load of false notifications.

@@ -1,8 +1,45 @@
 //! Deterministic simulation: the production ordering, execution and client logic on a virtual
-//! clock, network and disk. `docs/simulation.md` describes the model and the checks.
+//! clock, network and disk. `docs/simulation.md` explains its use, and [`Check`] lists the checks.
 //!
 //! [`run_seed`] draws a configuration and a fault schedule from a seed. A test that needs one exact
 //! schedule drives a [`Simulation`] itself.
+//!
+//! # Model
+//!
+//! Three trains contend for a line of 8 blocks, with their sensors. An obstructed train usually
+//! repeats its request, so it queues, and it gives recalled blocks back. Trains ask every 120 ms,
+//! or every 700 ms in a quarter of the seeds. The clients follow notifications, and their
+//! applications sometimes hang. A dispatcher imposes restrictions and yield orders, and lifts with
+//! current or stale serials. In seeded runs it also lifts without one, which costs a probe. For
+//! load, up to 390,000 more sensors send unchanged reports straight into the pools, so device
+//! connections are never the bottleneck. They resend and skip by the replicas' receipts, or by a
+//! timeout.
+//!
+//! A seed chooses 0 to 2 faulty replicas, the network (round trips of up to 50 ms), the disk's
+//! speed and a subset of the fault kinds. Faults overlap, last up to 5 s, and go on for at least
+//! 100 ticks. Those of the faulty replicas, and a client's limit to 3 replicas, can stay to the
+//! end. Disks are damaged and defects injected only while at most 2 replicas are then unreliable.
+//! In `forged_votes`, 6 replicas vote for the same false batch, checkpoint and results, 2 at a time
+//! and 1 s apart.
+//!
+//! - **1,000,000,000:** Up to 3 changes of the layout or of a key, sometimes with a replica down
+//!   throughout, or with 2 down until the key counts. Peers that lack a key have no link to its
+//!   owner.
+//! - **3,000,000,000:** 1 or 2 upgrades, with changes between them, and faults around the last tick
+//!   and the conversion. Liars forge, withhold or selectively send votes and certificates. All
+//!   releases run the same code, and different ones have no link.
+//! - **4,000,000,000:** A network in place of the one cluster
+//!
+//! # Networks
+//!
+//! Two or three clusters share a line, with 4 blocks and up to 2 liars each. Three trains cross its
+//! borders with the production `NetworkClient`, while areas die and trains restart. Even seeds stop
+//! a train. Odd seeds recover an area from 1 to 4 disks, and lift the stop at once. With 1 or 2
+//! disks the old epoch keeps granting, and devices move between the epochs. Liars forge manifests,
+//! also with one true recovery key.
+//!
+//! Ticks take 32 ms, and devices run every millisecond. The checks of replicas apply to every
+//! epoch. Those of the history, of real time and of the deadline do not.
 
 mod areas;
 mod campaign;

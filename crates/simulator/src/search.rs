@@ -1,4 +1,7 @@
 //! Searches for the strategy of 2 faulty replicas that causes the longest wait.
+//!
+//! The bound takes the skew σ of the correct tick clocks as at most Δ − d. The colluders know Δ and
+//! the round trips, but not the correct replicas' state.
 
 use crate::{
     Behaviour, Config, Fault, MILLISECOND, Micros, Random, SECOND, Simulation, Topology, Violation,

@@ -1,4 +1,15 @@
-//! One schedule for each cause of a missed deadline. `docs/simulation.md` lists the open ones.
+//! One schedule for each cause of a missed deadline.
+//!
+//! These causes are open, and `--log-level debug` shows them during the wait:
+//!
+//! - **Orderings.** On the national network, the ticks that were open during an outage take up to
+//!   1.1 s, and 2 orderings of about 300 ms each follow. On limited disks each takes up to 500 ms.
+//!   In the log: Ticks advance. Usually 2 replicas are faulty, and the device opens a session or
+//!   reaches only 3 replicas.
+//! - **Start on slow links.** The first 32 ticks split, and their evidence fills links of 12
+//!   Mbit/s. In the log: The first 1.5 s, with hop bounds over 100 ms
+//! - **Replay.** After a restart of all replicas, most execute the batches since their snapshots
+//!   slowly. In the log: Ticks advance, and the executed heights of all but 2 replicas lag.
 
 use crate::support::*;
 use vumara_adversary::peer::{
