@@ -1,44 +1,9 @@
-//! The JSON form, which users edit.
+//! The JSON form, which users edit. `docs/layouts.md` describes its fields.
 //!
-//! The file is UTF-8, or UTF-16 with a byte order mark. Unknown fields are refused.
-//! `docs/layouts.md` has examples.
-//!
-//! - `version`: 1 to 4. A file is written in the lowest version that holds its content: 2 adds
-//!   stations, 3 the origin, and 4 curves, line speeds, switches and borders.
-//! - `origin`: Optional `longitude` and `latitude` of position (0, 0), from an import. Keep it when
-//!   you edit the file.
-//! - `boundaries[].schematic`: Optional. The position does not depend on `origin`.
-//! - `boundaries[].nominal`: Optional, and written as version 4. The position is only for drawing,
-//!   as on an imported track without a usable geometry.
-//! - `boundaries[].name`: Unique, and used only inside the file
-//! - `x_m`, `y_m`: Metres east and north, within ±200,000 km. Stored to 0.1 m, for drawing and to
-//!   recognize a block in a change.
-//! - `blocks`: 1 to 20,000,000
-//! - `blocks[].name`: Unique, 1 to 200 bytes, stored as NFC. No surrounding spaces, other
-//!   whitespace, or invisible or direction-changing characters.
-//! - `length_m`: 1 to 1,000,000, rounded. It applies to all links.
-//! - `links`: 1 to 1,024 pairs of different boundaries. At most 2 blocks share a boundary.
-//! - `station`: Optional name, by the same rules but not unique
-//! - `platform`: Optional. Simulated trains stop here.
-//! - `routes`: Optional, for simulated trains: each has a `name` and a cycle of `boundaries`, in
-//!   which `a, b, a` reverses.
-//!
-//! Version 4 adds these optional fields:
-//!
-//! - `link_details`: One object for each of `links`, in their order, with any of `curve`,
-//!   `line_speeds_kmh` and `switch_positions`
-//! - `curve`: Up to 10,000 points `[x_m, y_m]` from the link's first boundary to its second,
-//!   without these. A link without any is straight.
-//! - `line_speeds_kmh`: From the first boundary to the second, and in reverse. Each is 1 to 1,000,
-//!   rounded down, or `null` for none.
-//! - `switches`: Up to 1,024 per block, each with 2 to 1,024 `positions`. Names follow the rules
-//!   for block names, and are unique in their list. A switch is identified by its block and its
-//!   index there.
-//! - `switch_positions`: What the link needs in both directions, at most one position per switch.
-//!   In a block with switches, two links that share a boundary must need different positions of one
-//!   switch.
-//! - `border`: The track continues in the cluster with this `cluster_id`, whose layout has a border
-//!   of the same `name`. The name is unique, and the boundary adjoins exactly one block.
+//! A file is written in the lowest version that holds its content, and `nominal` needs version 4.
+//! Names are stored as NFC, and may have no whitespace other than spaces, and no direction-changing
+//! characters. Those of stations, switches and positions follow the same rules. Line speeds are
+//! rounded down. A switch is identified by its block and its index there.
 
 mod converter;
 mod link;

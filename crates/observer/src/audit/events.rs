@@ -1,9 +1,4 @@
 //! Executed inputs in decoded form, with the grants and releases that they caused.
-//!
-//! A line of `audit export` has `height`, `time`, `time_ms`, `is_time_disputed`, `kind` (`request`,
-//! `command`, `session` or `report`), the input and reply as in `docs/authority-rules.md`,
-//! `granted`, `released` and `input_digest`. A command with a serial appears as `with_serial`, and
-//! is selected like the command in it.
 
 use anyhow::{Context, Result};
 use serde::Serialize;
