@@ -120,6 +120,21 @@ def test_recovery_keeps_every_promise_and_misstated_ones_are_found(tmp_path: Pat
         assert "durability" in list_broken_promises(tmp_path / "history.jsonl"), fields
 
 
+def test_recovery_follows_a_replaced_key_and_an_upgrade(
+    tmp_path: Path, second_release: str
+) -> None:
+    faults = [
+        SHORT_FENCES,
+        format_fault("replace_replica_key", [2], at_s=0.1),
+        format_fault("upgrade", [], at_s=0.2),
+        format_fault("recover", [0, 1, 6], at_s=0.3, duration_s=1),
+    ]
+    report = run_scenario(tmp_path, 1, faults, f"--second-release={second_release}")
+    assert report["violations"] == []
+    assert all(version.endswith("-second") for version in list_versions(report))
+    assert list_broken_promises(tmp_path / "history.jsonl", has_operators=True) == []
+
+
 def test_one_area_upgrades_while_its_neighbour_recovers(
     tmp_path: Path, second_release: str
 ) -> None:

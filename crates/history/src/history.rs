@@ -2,13 +2,13 @@
 
 use crate::format::{self, Contents, Decoder, Event, STREAM_MAGIC};
 use crate::recorder::{STREAM_EXTENSION, StreamLocation};
-use crate::{Header, HistoryError, Micros, Stream};
+use crate::{Header, HistoryError, Micros, Recovery, Stream};
 use rayon::prelude::*;
 use std::borrow::Cow;
 use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use vumara_config::{ClusterDirectory, read_published_changes};
 
@@ -146,11 +146,27 @@ impl History {
         Ok(Self { header, streams })
     }
 
+    /// Returns where `directory` has the changes of the first epoch, or of `recovered_epoch`. Each has
+    /// its own file, because a recovery omits replaced keys from the changes that it keeps.
+    pub fn get_changes_file(directory: &Path, recovered_epoch: Option<u32>) -> PathBuf {
+        directory.join(match recovered_epoch {
+            Some(epoch) => format!("changes-{epoch}.bin"),
+            None => ClusterDirectory::CHANGES_FILE.into(),
+        })
+    }
+
     /// Reads the header and every `*.stream` file of `directory`.
     pub fn load(directory: &Path) -> Result<Self, HistoryError> {
         let mut header = Header::load(directory)?;
-        let changes = read_published_changes(&directory.join(ClusterDirectory::CHANGES_FILE))
-            .map_err(|error| HistoryError::from_reason(error.path.display(), error.message))?;
+        let mut changes = Vec::new();
+        let later_epochs = Recovery::load_all(directory)?
+            .into_iter()
+            .map(|it| it.epoch);
+        for epoch in [None].into_iter().chain(later_epochs.map(Some)) {
+            let published = read_published_changes(&Self::get_changes_file(directory, epoch))
+                .map_err(|error| HistoryError::from_reason(error.path.display(), error.message))?;
+            changes.extend(published.into_iter().skip(changes.len()));
+        }
         header.add_published_changes(&changes)?;
         let mut paths: Vec<_> = fs::read_dir(directory)
             .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())

@@ -300,7 +300,9 @@ impl TestCluster {
                 .collect(),
         );
         let plan = ReplicaPlan {
-            successors: binaries.successors.clone(),
+            successors: Vec::from_iter(
+                (binaries.releases.iter()).map(|it| (it.digest.clone(), it.harness.clone())),
+            ),
             ..plan
         };
         if plan.faults.is_empty() {
@@ -366,10 +368,17 @@ pub struct Binaries {
     pub product: PathBuf,
     /// Runs the replicas that have injected faults.
     pub harness: PathBuf,
-    /// The `vumara` that `upgrade` switches to.
-    pub second_product: Option<PathBuf>,
-    /// The name under which each release's `vumara` is staged, and that release's harness.
-    pub successors: Vec<(String, PathBuf)>,
+    /// These programs, and those that `upgrade` switches to. Empty without such a fault.
+    pub releases: Vec<Release>,
+}
+
+/// The programs of one build.
+#[derive(Clone)]
+pub struct Release {
+    pub product: PathBuf,
+    pub harness: PathBuf,
+    /// The name under which `product` is staged.
+    digest: String,
 }
 
 impl Binaries {
@@ -385,8 +394,7 @@ impl Binaries {
         Ok(Self {
             product: product.unwrap_or(default_product),
             harness,
-            second_product: None,
-            successors: Vec::new(),
+            releases: Vec::new(),
         })
     }
 
@@ -400,10 +408,12 @@ impl Binaries {
             product.display()
         );
         for (product, harness) in [(&self.product, &self.harness), (&product, &harness)] {
-            let digest = blake3::hash(&std::fs::read(product)?);
-            (self.successors).push((digest.to_string(), std::path::absolute(harness)?));
+            self.releases.push(Release {
+                product: std::path::absolute(product)?,
+                harness: std::path::absolute(harness)?,
+                digest: blake3::hash(&std::fs::read(product)?).to_string(),
+            });
         }
-        self.second_product = Some(product);
         Ok(())
     }
 }

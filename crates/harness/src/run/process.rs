@@ -9,6 +9,7 @@ use vumara_client::read_monotonic_us;
 use vumara_launcher::{ChildProcess, Signal, build_replica_command};
 use vumara_protocol::ReplicaMask;
 
+use super::cluster::Release;
 use crate::replica::{Control, ControlChannel, PowerLossCounts, ReplicaPlan};
 
 /// What a replica's process runs.
@@ -90,6 +91,14 @@ impl ReplicaProcess {
 
     pub fn exists(&self) -> bool {
         self.running.is_some()
+    }
+
+    /// Replaces the program that later processes start with.
+    pub fn install_release(&mut self, release: &Release) {
+        match &mut self.program {
+            Program::Product { binary, .. } => binary.clone_from(&release.product),
+            Program::Faulty { binary, .. } => binary.clone_from(&release.harness),
+        }
     }
 
     pub fn has_injected_faults(&self) -> bool {

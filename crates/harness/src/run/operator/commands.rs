@@ -19,7 +19,7 @@ pub(super) const STEP_TIMEOUT: Duration = Duration::from_secs(120);
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct Commands {
-    binary: PathBuf,
+    pub binary: PathBuf,
     pub directory: ClusterDirectory,
     stop: Shutdown,
 }

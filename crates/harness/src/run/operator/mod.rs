@@ -16,9 +16,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use vumara_config::ClusterDirectory;
+use vumara_history::History;
 use vumara_protocol::{ReplicaId, ReplicaMask};
 
-use super::cluster::{Binaries, TestCluster};
+use super::cluster::{Binaries, Release, TestCluster};
 use crate::scenario::{FaultKind, Occurrence, Scenario};
 use commands::Commands;
 pub use commands::OPERATOR_DISPATCHER_COUNT;
@@ -51,8 +52,8 @@ struct Worker {
     shared: Arc<Shared>,
     tasks: Sender<Task>,
     byzantine: ReplicaMask,
-    /// The `vumara` that the replicas run, and then the other release's.
-    programs: Vec<PathBuf>,
+    /// The one that the replicas run, and then the other. Empty without an `upgrade`.
+    releases: Vec<Release>,
 }
 
 impl Operator {
@@ -73,11 +74,7 @@ impl Operator {
             shared: shared.clone(),
             tasks: task_sender,
             byzantine: cluster.byzantine,
-            programs: [&binaries.product]
-                .into_iter()
-                .chain(&binaries.second_product)
-                .map(std::path::absolute)
-                .collect::<Result<_, _>>()?,
+            releases: binaries.releases.clone(),
         };
         let thread = thread::Builder::new()
             .name("operator".into())
@@ -176,8 +173,12 @@ impl Worker {
                 .map(|replica| self.replace_key(replica))
                 .sum::<Result<_>>()?,
         };
-        let changes_file = self.history_directory.join(ClusterDirectory::CHANGES_FILE);
-        self.commands.load_config()?.write_changes(&changes_file)?;
+        let config = self.commands.load_config()?;
+        let recovered_epoch = Some(config.epoch).filter(|&epoch| epoch > 0);
+        config.write_changes(&History::get_changes_file(
+            &self.history_directory,
+            recovered_epoch,
+        ))?;
         Ok(effect_count)
     }
 

@@ -113,7 +113,14 @@ impl Worker {
         hold_duration: Option<Duration>,
     ) -> Result<()> {
         let loss_us = read_monotonic_us();
-        self.run_on_cluster(move |cluster| destroy_machines(cluster, lost))?;
+        let release = self.releases.first().cloned();
+        self.run_on_cluster(move |cluster| {
+            // A new machine gets the release that the cluster runs.
+            for process in &mut cluster.processes {
+                release.iter().for_each(|it| process.install_release(it));
+            }
+            destroy_machines(cluster, lost)
+        })?;
         let (epoch_directory, summary) = self.build_epoch(lost.complement())?;
         // Such a process would start the new epoch by itself, but without its faults.
         self.run_on_cluster(|cluster| {

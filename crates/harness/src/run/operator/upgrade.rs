@@ -19,8 +19,8 @@ fn find_field<'a>(output: &'a str, name: &str) -> Result<&'a str> {
 impl Worker {
     /// `excused` get the program only after the others have switched to it.
     pub(super) fn upgrade(&mut self, excused: ReplicaMask) -> Result<()> {
-        self.programs.reverse();
-        let (commands, program) = (&self.commands, &self.programs[0].to_string_lossy());
+        self.releases.reverse();
+        let (commands, program) = (&self.commands, &self.releases[0].product.to_string_lossy());
         // A replica that is down cannot try the program until it is back.
         let stage_program = |_| ["upgrade", "stage", program].map(String::from);
         let outputs = commands
@@ -55,6 +55,8 @@ impl Worker {
                             .all(|it| it.version == version && it.is_ready),
                 )
             },
-        )
+        )?;
+        self.commands.binary.clone_from(&self.releases[0].product);
+        Ok(())
     }
 }
