@@ -6,6 +6,11 @@
 //!
 //! # Model
 //!
+//! Peer links have delay, jitter, a rate with 3 priorities, and loss with retransmission. The
+//! server's threads take processor time per message, signature and input. The disk holds records
+//! and snapshots, and a stop keeps any prefix of what was being written. Signatures are keyed
+//! BLAKE3, and faulty replicas hold only their own keys.
+//!
 //! Three trains contend for a line of 8 blocks, with their sensors. An obstructed train usually
 //! repeats its request, so it queues, and it gives recalled blocks back. Trains ask every 120 ms,
 //! or every 700 ms in a quarter of the seeds. The clients follow notifications, and their
@@ -21,6 +26,8 @@
 //! end. Disks are damaged and defects injected only while at most 2 replicas are then unreliable.
 //! In `forged_votes`, 6 replicas vote for the same false batch, checkpoint and results, 2 at a time
 //! and 1 s apart.
+//!
+//! Each range of seeds, by its first seed, adds these:
 //!
 //! - **1,000,000,000:** Up to 3 changes of the layout or of a key, sometimes with a replica down
 //!   throughout, or with 2 down until the key counts. Peers that lack a key have no link to its

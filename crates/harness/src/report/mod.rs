@@ -13,7 +13,7 @@
 //! - `requests`, `reports`, `changed_reports`, `commands`: `offered`, `answered` and `excluded`
 //!   calls, and the percentiles of counted waits. `extended` counts granting answers, and
 //!   `repeated` the inputs that clients added.
-//! - `handovers`, `stops`, `stop_all`: The same for these events
+//! - `handovers`, `stops`, `stop_all`: The same for the events in `vumara_load::reactions`
 //! - `railway`: `distance_m` and `junction_entry_count` during the measurement, collisions,
 //!   deadlocks, and `handover_share`: trains that entered a block which another had released
 //! - `load_cpu_s`, `train_traffic`: The generator's CPU time, and the bytes, writes and reads on

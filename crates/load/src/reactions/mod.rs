@@ -1,8 +1,7 @@
 //! Measures how long a train's permission takes to follow an event: a handover or a stop.
 //!
 //! Each wait starts at a call or an observation of the simulated applications, and ends at a change
-//! of the client's permission.
-//! Outages exclude these waits like others, but they have no deadline.
+//! of the client's permission. Outages exclude these waits like others, but they have no deadline.
 //!
 //! | Report field | From | Until |
 //! |---|---|---|

@@ -3,7 +3,7 @@
 //! # Format
 //!
 //! `EPOCH-HEIGHT.audit` ends at the first checkpoint after 5 minutes, 128 MiB or a sixteenth of
-//! either limit, and may repeat its predecessor's last batches. It is synced every second. After a
+//! a retention limit, and may repeat its predecessor's last batches. It is synced every second. After a
 //! crash an incomplete record is fetched again, and damaged ones move to a `.discarded` file.
 //! `EPOCH.labels` holds the disputes as unsigned JSON, and `EPOCH.fork` the evidence.
 //!
@@ -11,6 +11,8 @@
 //! the synced length, plus 1 if a successor exists, and its complement XOR (version - 2). A record
 //! is a `u32` length, its complement, the payload, and 8 bytes of its BLAKE3 hash with the
 //! zero-padded key `vumara audit record`. Integers are little-endian, and structures Borsh.
+//!
+//! The records have these payloads, in this order:
 //!
 //! - **First:** Cluster identifier, epoch, layout and rules digests; the checkpoint with 3
 //!   signatures (none for the genesis); the previous segment's last proof; a recovered epoch's
