@@ -2,10 +2,54 @@
 
 ## Questions for separate machines
 
-84 replicas with a tenth of the railway fill the 32-core machine: an idle replica with trains takes 0.2 cores, and 56 of them beside one 1x cluster already made the load generator late.
+84 replicas with a tenth of the railway fill the 32-core machine: a lightly loaded replica takes 0.2 cores, and 56 of them beside one 1x cluster already made the load generator late.
 So only more machines can answer these:
 
 1. At full size, how long do trains wait that need no dead area, while one area really loses power, one is cut off and one is attacked?
 2. With one core per replica, does an area among 12 carry 90% of the load of a cluster on its own?
 
 The smallest cluster that answers them has one machine per replica, with a second core for its network tunnel, and 12 load machines of 4 cores. The second question needs 24.
+
+## Traffic
+
+| Problem | Change | Result |
+|---|---|---|
+| With 30 blocks per train, the plan left the last routes empty, and so whole areas | No density floor in a network | Each area's inputs follow its share of the blocks |
+| 237 borders had 1.4 crossings a second in the polling model, at 5 times real speed | Up to 4 times the density on crossing routes | 6.2 a second on real replicas, so 1.2 in real time |
+| Cologne in 3 areas had 95 to 105 crossings in 10 minutes | Search routes through borders first | About 300 in the model, with 99 to 100% of the distance. A higher density alone did nothing: its routes are too full. |
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Cutting an area off | Partition real machines; drop its devices' bytes in the generator | The generator. Areas exchange no messages, so only devices notice, and a load machine has devices of several areas. The earlier scenario isolated every device, which is a dead area. |
+| What the clients permitted | A further stream for the checker; a monitor beside the recorder | The monitor. A train stays in one thread, so nothing has to be merged, and 7 million permissions a run need no disk. Its input cannot be checked again later. |
+| Checking shares | Each alone; merged by area | By area, one per machine: 60 million inputs in under 20 s. Every share has dispatchers, so none can be checked alone. |
+
+## Containment
+
+`scenarios/continental.toml`, with the second area's machines losing power for 80 s. *Steal* is the share of a machine's time that its host withheld. Waits are the longest, in ms.
+
+| Run | Within an area | Across a border | Attacked area | Cause of the longest |
+|---|---|---|---|---|
+| 501, 12 load machines, 2 cores per replica | 750 | 308 | 399 | A generator thread stalled for 517 ms when the dead area returned. |
+| 501 without faults | 314 | 252 | | A load machine with 20% steal |
+| 502, 4 cores in the attacked area, deferred recording | 1,164 | 933 | 1,198 | A correct replica there had 44% steal. The stall was still 575 ms. |
+| 503, final | 544 | 508 | 558 | A correct replica of the attacked area had 18% steal. |
+| 502, final | 298 | 186 | 178 | The area that was cut off had 21%, 9% and 8% steal, and exceeded 250 ms before any fault too. |
+| 501, final | 229 | 176 | 205 | The attacked area had at most 3% steal. |
+
+With 2 liars every other replica is needed, so one that its host deschedules is a third fault. That steal caused these waits is inferred from this table and not traced. The attacked area's load
+on one 32-core machine waited at most 152 ms, and its syncs on the separate machines took under 40 ms. The tunnels took 0.85 cores of a replica's 2. Three machines with over 40% steal were replaced
+before the final runs.
+
+**The stall.** A thread that drives 45,000 sensors of the dead area also drives trains of its neighbours. The first guess was the wait recorder, which touched 1,600 old slots per sensor. Deferring
+each wait gained nothing, since the profile then showed 200 MB of cleared pages, followed by the client's resends to 7 new connections. Deferring by device, with 48 threads instead of 12, gave 96 to 151 ms;
+the two were not measured apart. A gateway that serves several areas from one thread has the client's part of this stall too.
+
+**Other finds.** An input that a client's timer sent was written before it was recorded, which explains a false `order` violation in an overloaded run of Cologne; its full text was lost. Two fault-free handovers of 2 and
+13 s fit a train under a yield order, which counted as waiting. Both are fixed.
+
+## A handover at a border
+
+200 saturated junctions on four sites, where a round takes 50 ms. A section wholly beyond the border costs nothing. One with parts in two areas costs the round of its attempt.
