@@ -50,6 +50,23 @@ the two were not measured apart. A gateway that serves several areas from one th
 **Other finds.** An input that a client's timer sent was written before it was recorded, which explains a false `order` violation in an overloaded run of Cologne; its full text was lost. Two fault-free handovers of 2 and
 13 s fit a train under a yield order, which counted as waiting. Both are fixed.
 
+## Capacity
+
+Each of 12 equal areas had 20,000 trains and 300,000 sensors, and the rate rose by 8% every 3 s. The control was 12 separate clusters of that size, at once on the same machines, since machines differ more than
+the target allows. An area's capacity is its last step before a wait over 1 s, and 0 if the first step had one.
+
+| Seed | Network: mean, range | Separate clusters | Ratio | The area with 4 cores per machine |
+|---|---|---|---|---|
+| 601: before the day's savings per tick, on core 0, in steps of 7% from 6x | 5.9x, 0 to 12.6x | 8.0x, 0 to 14.5x | 74% | 12.6x against 14.5x |
+| 602: on the last core, from 4.5x | 7.9x, 0 to 14.3x | 9.9x, 6.6x to 12.2x | 80% | 12.2x against 11.3x |
+| 603: the same | 8.8x, 4.5x to 13.2x | 10.0x, 6.1x to 14.3x | 88% | 13.2x against 9.7x |
+
+No history had a violation: 1.0 billion inputs in the networks, merged by area, and 0.9 billion in the clusters, by share. The network runs are invalid by the generator's rule, with lags of 4.3, 0.9 and 0.7 s, against
+1.2, 0.2 and 0.1 s. Its network client and monitor cost more, so some of the gap may be the generator's.
+
+The cause is not established. On two sampled replicas the CPU time of the first 15 s was within 10% of the control's. The one systematic difference found is the state: 220,000 idle sessions, each with the digest and the answer
+of its open, made a snapshot 21 MB instead of 6 MB, and its thread about 1.7 times as costly. Not tried: storing no answer for an open that shows no block, and load machines with more cores.
+
 ## A handover at a border
 
 200 saturated junctions on four sites, where a round takes 50 ms. A section wholly beyond the border costs nothing. One with parts in two areas costs the round of its attempt.
