@@ -146,7 +146,7 @@ fn assign_addresses(
 }
 
 /// Returns the addresses of a replica whose ports begin at `base`.
-pub fn derive_addresses(base: SocketAddr, exposes_http: bool) -> ReplicaAddresses {
+fn derive_addresses(base: SocketAddr, exposes_http: bool) -> ReplicaAddresses {
     let http_ip = if exposes_http || base.ip().is_loopback() {
         base.ip()
     } else {
@@ -158,6 +158,15 @@ pub fn derive_addresses(base: SocketAddr, exposes_http: bool) -> ReplicaAddresse
         follower: (base.ip(), base.port() + 2).into(),
         http: (http_ip, base.port() + 3).into(),
     }
+}
+
+/// Returns the addresses of a replica that moves from `current` to `base`. Exposed HTTP stays exposed.
+pub fn derive_new_addresses(
+    current: ReplicaAddresses,
+    base: SocketAddr,
+    exposes_http: bool,
+) -> ReplicaAddresses {
+    derive_addresses(base, exposes_http || !current.http.ip().is_loopback())
 }
 
 impl Arguments {

@@ -479,12 +479,36 @@ fn a_running_train_reopens_a_session_that_the_cluster_has_lost() {
     assert_eq!(outcome, Outcome::Refused(RequestRefusal::NotRegistered));
 }
 
+#[test]
+fn a_moved_replica_exposes_http_only_if_it_did_before() {
+    let mut cluster = LocalCluster::start();
+    kill_replicas(&mut cluster);
+    // `recover` is offline, so nothing connects to these addresses.
+    let cluster_file = cluster.directory.0.join("cluster.toml");
+    let http = format!("\"{}\"", cluster.config.replicas[0].addresses.http);
+    let text = fs::read_to_string(&cluster_file).unwrap();
+    fs::write(&cluster_file, text.replace(&http, "\"192.0.2.100:7403\"")).unwrap();
+    let moves = Vec::from_iter((0..7).map(|it| format!("--address={it}=192.0.2.1{it}:7400")));
+    let mut options = vec!["--output=moved"];
+    options.extend(moves.iter().map(String::as_str));
+    let output = run_recover(&cluster, &[0, 1, 2, 3, 4], &options);
+    assert!(output.status.success(), "{output:?}");
+    let moved = ClusterConfig::load(&cluster.directory.0.join("moved")).unwrap();
+    assert_eq!(
+        [0, 1].map(|index| moved.replicas[index].addresses.http.to_string()),
+        ["192.0.2.10:7403", "127.0.0.1:7403"]
+    );
+}
+
 /// Runs the `sh` block of the manual's recovery procedure that contains `text`, with `N` set.
 fn run_documented_commands(cluster: &LocalCluster, text: &str, replica_index: usize) {
     let manual = include_str!("../../../docs/operations.md");
     let mut blocks =
         (manual.split("```sh\n").skip(1)).map(|rest| rest.split("```").next().unwrap());
     let script = blocks.find(|block| block.contains(text)).unwrap();
+    // All machines share the cluster's directory.
+    let script = script.replace(" replica-$N", " epoch-1/replica-$N");
+    let script = script.replace("/var/lib/vumara", "replica-$N");
     // The procedure requires this for fewer than 3 intact survivors.
     let script = script.replace("--audit-log", "--accept-data-loss --audit-log");
     // The first of two dispatchers gets status 4.
@@ -496,6 +520,7 @@ fn run_documented_commands(cluster: &LocalCluster, text: &str, replica_index: us
         ])
         .env("BINARY", support::BINARY)
         .env("N", replica_index.to_string())
+        .env("VUMARA_CLUSTER", &cluster.directory.0)
         .current_dir(&cluster.directory.0)
         .output()
         .unwrap();

@@ -13,7 +13,7 @@ use vumara_protocol::{PublicKey, ReplicaId};
 
 use super::track::{Statements, prepare_difference};
 use crate::arguments::parse_replica;
-use crate::init::{check_reachability, derive_addresses, resolve_address};
+use crate::init::{check_reachability, derive_new_addresses, resolve_address};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("replica_fields").multiple(true).requires("replica"))]
@@ -93,10 +93,7 @@ fn derive_moved_addresses(
             others.map(|it| it.addresses.peer).chain([base]),
         ))?;
     }
-    Ok(derive_addresses(
-        base,
-        exposes_http || !current.http.ip().is_loopback(),
-    ))
+    Ok(derive_new_addresses(current, base, exposes_http))
 }
 
 pub fn run(config: &ClusterConfig, arguments: Arguments) -> Result<()> {

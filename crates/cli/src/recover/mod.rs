@@ -21,7 +21,7 @@ use vumara_recovery::{
 
 pub use self::report::write_signing_report;
 use crate::arguments::{ClusterArgument, parse_replica};
-use crate::init::{derive_addresses, resolve_address};
+use crate::init::{derive_new_addresses, resolve_address};
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -45,7 +45,7 @@ pub struct Arguments {
     /// A replica's address in the new epoch, as for `vumara change prepare`. May be repeated
     #[arg(long, value_name = "INDEX=HOST:PORT", value_parser = parse_move)]
     address: Vec<(ReplicaId, SocketAddr)>,
-    /// Serve HTTP on those addresses instead of on loopback
+    /// Serve HTTP on those addresses instead of on loopback [default: for each replica that exposes it now]
     #[arg(long, requires = "address")]
     expose_http: bool,
     /// Continue with fewer than 3 intact survivors, or although the inputs prove batches, changes or an epoch that they do not hold
@@ -194,15 +194,17 @@ pub fn run(arguments: Arguments) -> Result<()> {
         return run_step(step, &arguments.cluster);
     }
     let output_directory = arguments.output.context("--output is required")?;
+    let config = arguments.cluster.load_installed_config()?;
     let mut addresses = BTreeMap::new();
     for (replica, base) in arguments.address {
-        let previous = addresses.insert(replica, derive_addresses(base, arguments.expose_http));
+        let current = config.get_replica(replica).addresses;
+        let moved = derive_new_addresses(current, base, arguments.expose_http);
+        let previous = addresses.insert(replica, moved);
         ensure!(
             previous.is_none(),
             "--address names replica={replica} twice"
         );
     }
-    let config = arguments.cluster.load_installed_config()?;
     let has_survivors = !arguments.survivors.is_empty();
     let options = RecoveryOptions {
         audit_tail: (arguments
