@@ -42,6 +42,9 @@ replaced binary win over the record. A review before any code found these proble
 - Passing the device listener as standard input, which needs no `unsafe`, collides with the control channel of the harness's faulty replicas. Those bind again.
 - `exec` must run on the main thread. The parent-death signal belongs to the thread, so a successor of another thread would outlive its supervisor.
 
+- Counting a train's new connection as that replica's notification, so that 3 reconnections repeat its request and renew its watch. Two liars and one reconnection
+  then cause a repetition, and the simulator's check that only a correct replica's notification causes one failed in 4 schedules. It was dropped unmeasured.
+
 ## Measurements
 
 One 32-core machine, 1x direct, four sites, history checked. The second release was the same build with one more byte.

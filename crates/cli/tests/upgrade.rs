@@ -157,6 +157,15 @@ fn replicas_and_an_observer_upgrade_twice_and_keep_grants_sessions_and_the_audit
             "{text}"
         );
         wait_for_upgrade(&cluster, ALL, number);
+        let changes_file = cluster.directory.0.join("changes.bin");
+        let changes = fs::read(&changes_file).unwrap();
+        fs::remove_file(&changes_file).unwrap();
+        let line = format!("change --cluster . prepare --release {digest} --output unused");
+        assert_refused(
+            &run_command(&cluster, &line),
+            &["error: the cluster has", "change sync"],
+        );
+        fs::write(&changes_file, changes).unwrap();
         digests.push(digest);
         assert_eq!(
             count_starts(&cluster, name, "replica --config"),

@@ -94,8 +94,8 @@ impl Inputs<'_> {
                 errors: survivor.errors.clone(),
             })
             .collect();
-        let mut upgraded_snapshots = Vec::new();
-        for (report, survivor) in reports.iter_mut().zip(self.survivors) {
+        let (mut upgraded_snapshots, mut upgrade_errors) = (Vec::new(), Vec::new());
+        for (index, (report, survivor)) in reports.iter_mut().zip(self.survivors).enumerate() {
             for record in &survivor.upgrades {
                 match import_certified_state(&mut evidence, record) {
                     Ok(Some(image)) => {
@@ -104,7 +104,9 @@ impl Inputs<'_> {
                         upgraded_snapshots.push(image);
                     }
                     Ok(None) => {}
-                    Err(error) => report.errors.push(format!("an upgrade record: {error:#}")),
+                    Err(error) => {
+                        upgrade_errors.push((index, &record.certificate.statement, error))
+                    }
                 }
             }
         }
@@ -125,6 +127,17 @@ impl Inputs<'_> {
                 .iter()
                 .map(|it| (&it.checkpoint.batch, it)),
         );
+        // A record that a later snapshot has superseded is not needed.
+        for (index, statement, error) in upgrade_errors {
+            if snapshots
+                .keys()
+                .all(|batch| **batch < statement.checkpoint.batch)
+            {
+                reports[index]
+                    .errors
+                    .push(format!("an upgrade record: {error:#}"));
+            }
+        }
         let has_certificate = |report: &SurvivorReport| {
             report.highest_batch.is_some() || report.snapshot_height.is_some()
         };

@@ -9,6 +9,7 @@ use vumara_config::ClusterConfig;
 use vumara_protocol::{
     AGREEMENT_QUORUM, Digest, MAX_FAULTY_COUNT, Release, ReplicaId, ReplicaMask, Signature,
 };
+use vumara_service::fetch_links;
 use vumara_service::upgrade::fetch_upgrade_report;
 
 use crate::arguments::parse_replica;
@@ -83,6 +84,13 @@ impl Arguments {
                 Err(error) => causes += &format!("\n  replica={replica}: {error:#}"),
             }
         }
+        let mut newest = config.clone();
+        ensure!(
+            causes.is_empty() || !fetch_links(&mut newest),
+            "the cluster has configuration_number={}, but changes.bin has {}: run `vumara change sync`",
+            newest.number(),
+            config.number()
+        );
         let release = release.filter(|_| causes.is_empty()).with_context(|| {
             format!(
                 "some replicas have no trial statement for program_digest={digest}. Run `vumara upgrade \
