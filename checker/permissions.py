@@ -100,11 +100,7 @@ def check_fences(
     first_us = np.full(header.final_counts[DeviceClass.SENSOR], INFINITY)
     np.minimum.at(first_us, header.get_sensor_blocks(inputs.device[mask]), sent_us)
     for each in permissions:
-        if (
-            each.epoch == recovery.epoch
-            and each.block < configuration.device_counts[DeviceClass.SENSOR]
-            and each.start_us < first_us[each.block] + duration_us
-        ):
+        if each.epoch == recovery.epoch and each.start_us < first_us[each.block] + duration_us:
             message = f"within duration_us={duration_us} of its sensor's first report"
             report.add_violation("exclusion", f"{each.describe()}, {message}")
 

@@ -21,3 +21,10 @@ The duration is in the recovery event and not derived from the parameters, becau
 ## What a second reading found
 
 A permit or passage of the old epoch needs no `Clear`, and an `Occupied` does not say which train it is. Fences cover neither. The hold does, so dispatchers check every train's position before they lift it.
+
+## What a test from outside found
+
+At first, a change fenced only the successors of fenced blocks. Five cut-off replicas applied a change that added a block, and granted it. The dispatchers repeated that change in the new epoch,
+as `recover` tells them to, and two trains were permitted the block at once (`tests/cases/lost_block_reaches_two_trains.py`). Both checkers had exempted added blocks too.
+
+Now every block that a change adds after a recovery is fenced, so new track waits 130 s once. Fencing it only while other fences exist was rejected on paper: its sensor can stay in the old epoch longer than all others.

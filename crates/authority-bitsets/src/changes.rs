@@ -45,6 +45,7 @@ impl BitsetAuthority {
         if next.parameters.confirmation_window_ms != previous.confirmation_window_ms {
             self.proposals.clear();
         }
+        let previous_block_count = self.configuration.layout.block_count();
         self.configuration = next.clone();
         let block_count = next.layout.block_count() as usize;
         self.planes.resize(block_count);
@@ -55,7 +56,7 @@ impl BitsetAuthority {
         (self.proposals).resize_with(next.dispatcher_count as usize, Default::default);
         (self.restrictions).replace_words(inheritance, &mut self.planes);
         self.retire_blocks(successions);
-        self.inherit_fences(successions);
+        self.fence_added_blocks(previous_block_count);
         self.index_switches();
         self.expire_withholdings();
         Ok(())

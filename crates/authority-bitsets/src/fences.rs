@@ -2,7 +2,7 @@
 
 use crate::BitsetAuthority;
 use crate::planes::Plane;
-use vumara_authority::{BlockId, Fence, Report, SensorState, Succession};
+use vumara_authority::{BlockId, Fence, Report, SensorState};
 
 impl BitsetAuthority {
     pub(crate) fn store_fence(&mut self, Fence { block, ends_at_ms }: Fence) {
@@ -38,11 +38,11 @@ impl BitsetAuthority {
         }
     }
 
-    pub(crate) fn inherit_fences(&mut self, successions: &[Succession]) {
-        for succession in successions {
-            if self.planes.get_bit(Plane::Fenced, succession.retired) {
-                (succession.successors.iter()).for_each(|&it| self.store_endless_fence(it));
-            }
+    /// Fences the blocks from `first_index` on, if a recovery has stored a duration.
+    pub(crate) fn fence_added_blocks(&mut self, first_index: u32) {
+        if self.fence_duration_ms > 0 {
+            let indexes = first_index..self.configuration.layout.block_count();
+            indexes.for_each(|index| self.store_endless_fence(BlockId(index)));
         }
     }
 

@@ -1,6 +1,6 @@
 //! The fence of each block (rule 28).
 
-use vumara_authority::{BlockId, Configuration, Fence, Report, Snapshot, Succession};
+use vumara_authority::{BlockId, Configuration, Fence, Report, Snapshot};
 
 use crate::paged_vec::PagedVec;
 
@@ -42,16 +42,15 @@ impl FenceStore {
             .collect()
     }
 
-    /// Adds the blocks of `next`, and fences the successors of fenced blocks.
-    pub fn reconfigure(&mut self, next: &Configuration, successions: &[Succession]) {
-        let block_count = next.layout.block_count() as usize;
+    /// Adds the blocks of `next`, which are fenced after a recovery.
+    pub fn reconfigure(&mut self, next: &Configuration) {
+        let (previous_count, block_count) =
+            (self.ends_at_ms.len(), next.layout.block_count() as usize);
         self.ends_at_ms.grow_to(block_count);
         self.presence_bits.resize(block_count.div_ceil(64), 0);
-        for succession in successions {
-            if self.has_fence(succession.retired) {
-                for &block in &succession.successors {
-                    self.insert_fence(block, None);
-                }
+        if self.duration_ms != 0 {
+            for index in previous_count..block_count {
+                self.insert_fence(BlockId(index as u32), None);
             }
         }
     }

@@ -106,7 +106,7 @@ pub fn commit_reconfiguration(
     state.proposals.reconfigure(next);
     state.restrictions.reconfigure(next);
     state.withholdings = WithholdingStore::import(next, &state.withholdings.export(time_ms));
-    state.fences.reconfigure(next, successions);
+    state.fences.reconfigure(next);
     state.successions.merge_successions(next, successions);
     let mut switch_records = state.switches.export(time_ms);
     switch_records.retain(|record| state.contains_block(record.block));

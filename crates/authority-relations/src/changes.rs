@@ -43,7 +43,7 @@ impl Database {
 
         self.inherit_restrictions(inheritance);
         self.inherit_covers(successions);
-        self.fences.insert_inherited(successions);
+        (self.fences).insert_added(&self.configuration.layout, &next.layout);
         self.retire_blocks(successions);
         let previous = self.configuration.parameters;
         if next.parameters.confirmation_window_ms != previous.confirmation_window_ms {

@@ -1,6 +1,6 @@
 //! The fences of rule 28.
 
-use vumara_authority::{BlockId, Fence, Report, Succession};
+use vumara_authority::{BlockId, Fence, Layout, Report};
 
 use crate::{relation::UniqueRelation, schema::PackedTime};
 
@@ -45,12 +45,11 @@ impl Fences {
         !has_ended
     }
 
-    /// Joins `successions` with the fences on the retired block.
-    pub fn insert_inherited(&mut self, successions: &[Succession]) {
-        for tuple in successions {
-            if self.get(tuple.retired).is_some() {
-                (tuple.successors.iter()).for_each(|&block| self.upsert(block, None));
-            }
+    /// After a recovery, inserts the blocks of `next` minus those of `previous`.
+    pub fn insert_added(&mut self, previous: &Layout, next: &Layout) {
+        if self.duration_ms > 0 {
+            let added = next.blocks().skip(previous.block_count() as usize);
+            added.for_each(|block| self.upsert(block, None));
         }
     }
 }

@@ -39,6 +39,12 @@ impl Tables {
         for (id, inheritance) in inheritances {
             self.restrictions.inherit_blocks(id, &inheritance);
         }
+        if self.fences.duration_ms > 0 {
+            let kept_count = self.configuration.layout.block_count() as usize;
+            for block in next.layout.blocks().skip(kept_count) {
+                self.fences.store_fence(block);
+            }
+        }
         self.configuration = next.clone();
         self.retire_blocks(successions);
         let mut switch_records = self.switches.export_records(time_ms);
@@ -111,7 +117,6 @@ impl Tables {
     fn retire_blocks(&mut self, successions: &[Succession]) {
         for succession in successions {
             self.successions.merge_succession(succession);
-            self.fences.apply_succession(succession);
             self.tickets.delete_by_block(succession.retired);
         }
         let is_retired = |block| self.successions.is_retired(block);

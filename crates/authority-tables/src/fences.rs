@@ -1,6 +1,6 @@
 //! The blocks that an earlier epoch may still permit (rule 28).
 
-use vumara_authority::{BlockId, Fence, Report, Snapshot, Succession};
+use vumara_authority::{BlockId, Fence, Report, Snapshot};
 
 use crate::paged::PagedArray;
 
@@ -30,15 +30,6 @@ impl FenceTable {
         let ends_at_ms = None;
         let previous = (self.rows.get_slot(block.0)).replace(Fence { block, ends_at_ms });
         self.row_count += usize::from(previous.is_none());
-    }
-
-    /// Fences the successors, if the retired block has a fence.
-    pub fn apply_succession(&mut self, succession: &Succession) {
-        if self.rows.get(succession.retired.0).is_some() {
-            for &block in &succession.successors {
-                self.store_fence(block);
-            }
-        }
     }
 
     /// Starts or ends the fence of the block of `report`. Returns whether the block then has one.

@@ -21,7 +21,7 @@ impl SafetyMonitor {
             self.passages.retain_passages(train, is_live);
         }
         self.extend_closures(successions);
-        self.fence_successors(successions);
+        self.fence_added_blocks(&next.layout);
         self.prune_withholdings();
         self.prune_switches();
         if next.parameters.report_max_age_ms > self.configuration.parameters.report_max_age_ms {

@@ -1,7 +1,7 @@
 //! Follows the blocks that an earlier epoch may still permit (rule 28).
 
 use super::SafetyMonitor;
-use crate::{BlockId, Detection, Fence, Report, SensorState, Succession};
+use crate::{Detection, Fence, Layout, Report, SensorState};
 
 impl SafetyMonitor {
     /// Iterates over the fences, in snapshot order.
@@ -21,10 +21,12 @@ impl SafetyMonitor {
         }
     }
 
-    pub(super) fn fence_successors(&mut self, successions: &[Succession]) {
-        let fenced = (successions.iter()).filter(|it| self.fence_ends_ms.contains_key(&it.retired));
-        let successors: Vec<BlockId> = fenced.flat_map(|it| it.successors.clone()).collect();
-        (self.fence_ends_ms).extend(successors.into_iter().map(|block| (block, None)));
+    /// An earlier epoch may have the blocks that `next` adds, by a change that the recovery has lost.
+    pub(super) fn fence_added_blocks(&mut self, next: &Layout) {
+        if self.fence_duration_ms > 0 {
+            let added = next.blocks().skip(self.blocks.len());
+            (self.fence_ends_ms).extend(added.map(|block| (block, None)));
+        }
     }
 
     /// Updates the fences of `reports`, which are stored, and discards each `Clear` that stays fenced.

@@ -97,8 +97,8 @@ impl Model {
     pub(super) fn execute_change(&mut self, next: &Configuration, successions: &[Succession]) {
         for succession in successions {
             self.retire_block(succession);
-            self.fence_successors(succession);
         }
+        self.fence_added_blocks(&next.layout);
         let (state, previous) = (&mut self.state, self.configuration.parameters);
         for record in &mut state.restrictions {
             if let Restriction::Closure { blocks }

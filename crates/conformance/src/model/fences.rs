@@ -1,6 +1,6 @@
 //! The fences of rule 28.
 
-use vumara_authority::{BlockId, BlockRecord, Fence, Report, Succession};
+use vumara_authority::{BlockId, BlockRecord, Fence, Layout, Report};
 
 use super::Model;
 
@@ -32,9 +32,12 @@ impl Model {
         }
     }
 
-    pub(super) fn fence_successors(&mut self, succession: &Succession) {
-        if self.is_fenced(succession.retired) {
-            (succession.successors.iter()).for_each(|&it| self.restart_fence(it));
+    pub(super) fn fence_added_blocks(&mut self, next: &Layout) {
+        for block in next.blocks() {
+            if self.state.fence_duration_ms > 0 && !self.configuration.layout.contains_block(block)
+            {
+                self.restart_fence(block);
+            }
         }
     }
 

@@ -276,10 +276,13 @@ pub fn recovery_fences_each_block_from_its_first_report(subject: Subject) {
         build_succession(9, [101], true),
     ];
     assert_eq!(
-        fixture.apply_change(extend_line(&fixture, 102), &successions),
+        fixture.apply_change(extend_line(&fixture, 103), &successions),
         Ok(())
     );
     let fences = fixture.export_snapshot().fences;
     let is_fenced = |block| fences.iter().any(|it| it.block == BlockId(block));
-    assert_eq!([8, 9, 100, 101].map(is_fenced), [true, false, true, false]);
+    assert_eq!(
+        [8, 9, 100, 101, 102].map(is_fenced),
+        [true, false, true, true, true]
+    );
 }

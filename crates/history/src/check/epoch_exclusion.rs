@@ -161,17 +161,13 @@ fn check_fences(
 ) {
     let scans = scans.iter().filter(|it| it.stream.epoch == recovery.epoch);
     let height = recovery.last_kept_height.saturating_add(1);
-    let (parameters, layout) = (
-        header.get_parameters(height),
-        header.get_configuration(height).1,
-    );
+    let parameters = header.get_parameters(height);
     let duration_ms = parameters.report_max_age_ms + parameters.removal_wait_ms;
     for permission in scans.clone().flat_map(|scan| &scan.permissions) {
         let block = permission.block;
         let reports_us = (scans.clone()).filter_map(|scan| scan.first_reports_us.get(&block));
         let first_report_us = reports_us.min().copied().unwrap_or(Micros::MAX);
-        if layout.contains_block(block)
-            && !header.is_class_unrecorded(DeviceClass::Sensor(block.0))
+        if !header.is_class_unrecorded(DeviceClass::Sensor(block.0))
             && permission.from_us < first_report_us.saturating_add(duration_ms * 1000)
         {
             let reason = format!("within duration_ms={duration_ms} of its sensor's first report");
