@@ -173,7 +173,14 @@ fn a_backup_from_before_a_recovery_needs_the_new_files_unless_it_is_an_observers
     expect_success(root, "restore saved-keys --output keys --cluster replica-0");
     let restore = format!("{restore} --cluster replica-0");
     assert_refused(&run_line(root, &restore), &["--key"]);
-    expect_success(root, &format!("{restore} --key lost/replica.key"));
+    let restore = format!("{restore} --key lost/replica.key");
+    // A later release's recovery writes a genesis that this program cannot start from.
+    let genesis_file = root.join("replica-0/genesis.snapshot");
+    let genesis = fs::read(&genesis_file).unwrap();
+    fs::write(&genesis_file, [&[200], &genesis[1..]].concat()).unwrap();
+    assert_refused(&run_line(root, &restore), &["state_version=200"]);
+    fs::write(&genesis_file, genesis).unwrap();
+    expect_success(root, &restore);
     cluster.start_replicas([6]);
 }
 

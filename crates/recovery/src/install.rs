@@ -14,7 +14,8 @@ use vumara_config::{
     ClusterConfig, ClusterDirectory, ReplicaKeys, StatementLog, Visibility, read_statements,
     replace_file, sync_parent_directory, write_statements,
 };
-use vumara_protocol::{ReplicaId, SignedStatement};
+use vumara_execution::read_snapshot_version;
+use vumara_protocol::{ReplicaId, SignedStatement, SnapshotImage};
 use vumara_server::{ReplicaConfig, StopMarker, get_storage_identity};
 use vumara_storage::{DataDirectory, FileSystem, LogOptions, OsFileSystem, Salvage};
 
@@ -203,6 +204,18 @@ pub fn install_public_files(cluster_file: &Path, source: &Path) -> Result<Instal
     })
 }
 
+/// Fails if a later release has written `genesis`. No upgrade certificate names that release in its epoch.
+pub fn check_genesis_version(genesis: &SnapshotImage) -> Result<()> {
+    ensure!(
+        read_snapshot_version(genesis).is_some(),
+        "this program cannot read state_version={} of {}: run this command with the cluster's release, and \
+         install that on this machine",
+        genesis.bytes.first().unwrap_or(&0),
+        ClusterDirectory::GENESIS_FILE
+    );
+    Ok(())
+}
+
 /// Installs `source_directory`, a `replica-N` directory from [`crate::recover_cluster`], for the replica
 /// of `config_path`, which it stops first. A machine without that file gets the default configuration.
 pub fn install_epoch(config_path: &Path, source_directory: &Path) -> Result<InstallationReport> {
@@ -211,6 +224,7 @@ pub fn install_epoch(config_path: &Path, source_directory: &Path) -> Result<Inst
             let name = source_directory.display();
             format!("{name} is not a replica-N directory of `vumara recover`")
         })?;
+    check_genesis_version(&ClusterConfig::load_installed(source_directory)?.load_genesis()?)?;
     let source = Source::load(source_directory)?;
     let (cluster, replica) = (&source.cluster, default_config.replica_index);
     let is_new_machine = !config_path.exists();

@@ -34,7 +34,9 @@ pub use self::audit_log::AuditTail;
 pub use self::collect::{CollectionReport, collect_evidence};
 pub use self::generations::{DeviceName, RaisedGeneration, Revocation};
 pub use self::genesis::{OnSightStop, Stops};
-pub use self::install::{InstallationReport, install_epoch, install_public_files};
+pub use self::install::{
+    InstallationReport, check_genesis_version, install_epoch, install_public_files,
+};
 pub use self::reconstruction::DataLoss;
 use self::reconstruction::{Inputs, Reconstruction};
 pub use self::signing::{

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use vumara_config::{ClusterConfig, ClusterDirectory, ReplicaKeys};
-use vumara_protocol::{MATCH_QUORUM, ReplicaId};
+use vumara_protocol::{MATCH_QUORUM, ReplicaId, SnapshotImage};
+use vumara_recovery::check_genesis_version;
 use vumara_server::ReplicaConfig;
 use vumara_service::upgrade::{compute_running_digest, fetch_upgrade_report};
 use vumara_service::{fetch_links, fetch_statements, probe_device_port};
@@ -242,6 +243,8 @@ pub fn run_restore(arguments: RestoreArguments) -> Result<()> {
         }
     }
     if let Some(config) = &replica {
+        let genesis = fs::read(get_source(&sources, ClusterDirectory::GENESIS_FILE)?)?;
+        check_genesis_version(&SnapshotImage::new(cluster.genesis.batch, genesis))?;
         check_replica(
             &arguments,
             config,

@@ -420,3 +420,26 @@ fn the_keys_of_two_discarded_epochs_are_retired() {
     }
     fixture.install_output(1, 1).unwrap();
 }
+
+#[test]
+fn an_epoch_of_a_later_release_is_not_installed() {
+    let (fixture, replica) = (Fixture::create(), ReplicaId::new(3).unwrap());
+    let survivor = fixture.write_survivor("survivor", &fixture.list_records(1..=4), &[]);
+    fixture.recover_without_proven_loss(&[&survivor]);
+    let source = fixture.cluster.directory.0.join("recovered/replica-3");
+    let mut cluster = ClusterConfig::load_installed(&source)
+        .unwrap()
+        .initial()
+        .clone();
+    let mut bytes = cluster.load_genesis().unwrap().bytes;
+    bytes[0] = 200;
+    let genesis = SnapshotImage::new(cluster.genesis.batch, bytes);
+    cluster.genesis = genesis.checkpoint;
+    fs::write(source.join("genesis.snapshot"), &genesis.bytes).unwrap();
+    replace_toml(&cluster.path, Visibility::Public, &cluster).unwrap();
+
+    let machine = fixture.cluster.directory.get_replica_directory(replica);
+    fs::remove_dir_all(&machine).unwrap();
+    assert_error(fixture.install_output(3, 3), "state_version=200");
+    assert!(!machine.exists());
+}
