@@ -54,3 +54,10 @@ the highest session number, and the simulator found the missed deadline. Opens n
 At first the reopened session counted its sequence from 1, and the test of this timed out in 10 of 31 runs on 2 overloaded cores. The
 cluster hands out the lost session number again, so a delayed copy of the old request can execute in it. The repeated request then has no
 higher sequence, and is never answered. Both clients now continue the sequence.
+
+## An audit log that hid the last answers
+
+A record of real clients showed a lifted stop back in force after a recovery from 4 correct disks and an audit log. The log ended at an interim certificate, within a period, and became the base.
+Ticks replay only from the end of a period, so the 6 batches after it were dropped without a warning, as they would have been with 7 disks. The tests had idle clusters, which form no interim certificate.
+
+The replay now starts at the last period's end before the log's end, and counts if it derives that end. Ignoring the audit log whenever 3 logs are intact was rejected: it may hold the only usable snapshot.

@@ -40,6 +40,11 @@ impl AuditTail {
     pub fn get_last_batch(&self) -> BatchId {
         (self.batches.last()).map_or(self.snapshot.checkpoint.batch, |batch| batch.id())
     }
+
+    /// Returns the batches before the last one, from that of the snapshot on.
+    pub(super) fn list_ancestors(&self) -> Vec<BatchId> {
+        self.batches.iter().map(|batch| batch.parent()).collect()
+    }
 }
 
 /// Adds the state at the end of `tail` to `snapshots`, so that survivors' batches can extend it.

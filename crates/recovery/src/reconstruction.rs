@@ -159,7 +159,8 @@ impl Inputs<'_> {
                 "no survivor holds a certified snapshot, and genesis.snapshot is missing or damaged",
             )?,
         };
-        let missing = evidence.extend_chain(&mut chain, intact_count)?;
+        let ancestors = (self.audit_tail).map_or_else(Vec::new, AuditTail::list_ancestors);
+        let missing = evidence.extend_final_chain(&mut chain, &ancestors, intact_count)?;
         let implementations = Implementation::list_all();
         let image = genesis::execute_chain(
             (&initial, self.configuration),

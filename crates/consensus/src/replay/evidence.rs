@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use super::LoggedTicks;
 use crate::LogRecord;
+use crate::ledger::is_period_end;
+use crate::timing::FIRST_TICK;
 use vumara_protocol::{
     Batch, BatchId, Certificate, CertificateError, Checkpoint, Cluster, MATCH_QUORUM, ReplicaMask,
     Statement, UpgradeCertificate,
@@ -203,6 +205,31 @@ impl<'a> Evidence<'a> {
                 }
             }
         }
+    }
+
+    /// Like [`Self::extend_chain`], for a final tip that may be within a period, such as the end of an
+    /// audit log. `ancestors` are the batches before the tip, oldest first.
+    ///
+    /// Ticks replay only from the end of a period, so the logs must derive the tip again.
+    pub fn extend_final_chain(
+        &mut self,
+        chain: &mut BatchChain,
+        ancestors: &[BatchId],
+        intact_count: usize,
+    ) -> Result<Option<MissingHistory>, ConflictingHistories> {
+        let tip = chain.get_tip();
+        let can_replay_from = |it: &BatchId| it.view < FIRST_TICK || is_period_end(it.view);
+        let base = ancestors.iter().copied().rfind(can_replay_from);
+        if let Some(base) = base.filter(|_| !can_replay_from(&tip)) {
+            let batches = Vec::new();
+            let mut replayed = BatchChain { base, batches };
+            let missing = self.extend_chain(&mut replayed, intact_count)?;
+            if let Some(index) = replayed.batches.iter().position(|it| it.id() == tip) {
+                chain.batches.extend(replayed.batches.drain(index + 1..));
+                return Ok(missing);
+            }
+        }
+        self.extend_chain(chain, intact_count)
     }
 
     /// Refuses to choose between histories, which exist only after more than 2 faults.

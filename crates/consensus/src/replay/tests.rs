@@ -133,6 +133,32 @@ fn a_replay_that_passes_a_certified_batch_must_have_derived_it() {
 }
 
 #[test]
+fn a_final_batch_within_a_period_is_extended_if_the_logs_derive_it() {
+    let mut log = Log::create();
+    (1..=PERIOD_TICKS + 9).for_each(|offset| log.add_decided_tick(offset, offset as u32));
+    let cluster = &log.identities[0].cluster;
+    let batches = replay_ticks(cluster, cluster.genesis.batch, log.records.iter());
+    let ancestors = Vec::from_iter(batches.iter().map(|it| it.parent()));
+    let find_tip = |records: &[LogRecord], index: usize| {
+        let mut evidence = Evidence::new(cluster);
+        evidence.add_survivor(records.iter().cloned());
+        let mut chain = BatchChain {
+            base: batches[index].id(),
+            batches: Vec::new(),
+        };
+        let missing = evidence.extend_final_chain(&mut chain, &ancestors[..=index], 3);
+        assert_eq!(missing.unwrap(), None);
+        assert!((chain.batches.first()).is_none_or(|it| it.parent() == chain.base));
+        chain.get_tip()
+    };
+    let last_index = batches.len() - 1;
+    for index in [3, PERIOD_TICKS as usize, last_index - 2, last_index] {
+        assert_eq!(find_tip(&log.records, index), batches[last_index].id());
+        assert_eq!(find_tip(&[], index), batches[index].id());
+    }
+}
+
+#[test]
 fn checkpoint_votes_of_different_records_do_not_add_up() {
     let identities = create_identities();
     let cluster = &identities[0].cluster;
