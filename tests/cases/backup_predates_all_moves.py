@@ -1,8 +1,7 @@
 """A replica that is restored from its backup rejoins, although every address in it is outdated.
 
-Trigger: all 7 replicas move after the backup of replica 0, which is then restored as "Replacing a
-replica" says. It gets the current `changes.bin` only if that section mentions the file.
-Expected: the fault margin returns to 2. With `--control`, replica 6 stays. Needs `--source`.
+Trigger: all 7 replicas move after the backup of replica 0, which is then restored.
+Expected: the fault margin returns to 2. With `--control`, replica 6 stays.
 """
 
 from clients_support import wait_for_full_margin
@@ -19,7 +18,7 @@ def check_restored_replica_rejoins(arguments):
             submit_move(cluster, index)
             cluster.start_replica(index)
             wait_for_full_margin(cluster)
-        restore_backup(cluster, arguments)
+        restore_backup(cluster)
         require_rejoin(cluster)
 
 

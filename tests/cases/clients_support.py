@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import json
 import re
 import selectors
 import shutil
@@ -229,7 +230,7 @@ def encode_false_grant() -> bytes:
 
 def wait_for_full_margin(cluster: Cluster) -> None:
     def has_margin():
-        return re.search(r"margin\W+2", cluster.run("status").stdout, re.IGNORECASE)
+        return json.loads(cluster.run("status", "--json").stdout)["fault_margin"] == 2
 
     assert wait_until(has_margin, 60), cluster.run("status").stdout
 

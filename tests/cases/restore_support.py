@@ -1,16 +1,15 @@
-"""Moves replicas, and restores replica 0 as "Replacing a replica" says."""
+"""Moves replicas, and restores replica 0 with `vumara restore`."""
 
-import re
 import shutil
 
+from devices_support import run_checked
 from operator_support import get_status
 from rules_support import submit_change
 from support import Cluster, require, wait_until
 
 
 def back_up_replica(cluster: Cluster) -> None:
-    replica_path, backup_path = cluster.directory / "replica-0", cluster.directory / "backup"
-    shutil.copytree(replica_path, backup_path, ignore=shutil.ignore_patterns("data*"))
+    run_checked(cluster, "backup", "replica-0", "--output=backup")
 
 
 def submit_move(cluster: Cluster, index: int) -> None:
@@ -21,16 +20,14 @@ def submit_move(cluster: Cluster, index: int) -> None:
     cluster.processes[f"replica-{index}"].wait(60)
 
 
-def restore_backup(cluster: Cluster, arguments) -> None:
-    """Copy the current `changes.bin` only if the manual mentions it."""
-    assert arguments.source, "--source is required"
-    replica_path = cluster.directory / "replica-0"
+def restore_backup(cluster: Cluster) -> None:
+    """Pass the current public files only if the refusal asks for them."""
     cluster.kill_replica(0)
-    shutil.rmtree(replica_path)
-    shutil.copytree(cluster.directory / "backup", replica_path)
-    sections = re.split(r"(?m)^## ", (arguments.source / "docs" / "operations.md").read_text())
-    if "`changes.bin`" in next(it for it in sections if it.startswith("Replacing a replica")):
-        shutil.copy(cluster.directory / "changes.bin", replica_path)
+    shutil.rmtree(cluster.directory / "replica-0")
+    command = ("restore", "backup", "--output=replica-0")
+    if (result := cluster.run(*command)).returncode != 0:
+        require("--cluster" in result.stderr, result.stderr)
+        run_checked(cluster, *command, "--cluster=.")
 
 
 def require_rejoin(cluster: Cluster) -> None:

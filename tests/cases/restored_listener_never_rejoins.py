@@ -1,8 +1,7 @@
 """A replica with `listen.peer` rejoins from a backup that precedes its move.
 
-Trigger: replica 0 moves, and is then restored on its new machine as "Replacing a replica" says.
+Trigger: replica 0 moves, and is then restored on its new machine.
 Expected: the fault margin returns to 2. With `--control`, it has no `listen.peer`.
-Needs `--source`.
 """
 
 import re
@@ -27,7 +26,7 @@ def check_restored_replica_rejoins(arguments):
         submit_move(cluster, 0)
         cluster.start_replica(0)
         wait_for_full_margin(cluster)
-        restore_backup(cluster, arguments)
+        restore_backup(cluster)
         set_listen_address(cluster, arguments)
         require_rejoin(cluster)
 
