@@ -60,4 +60,6 @@ higher sequence, and is never answered. Both clients now continue the sequence.
 A record of real clients showed a lifted stop back in force after a recovery from 4 correct disks and an audit log. The log ended at an interim certificate, within a period, and became the base.
 Ticks replay only from the end of a period, so the 6 batches after it were dropped without a warning, as they would have been with 7 disks. The tests had idle clusters, which form no interim certificate.
 
-The replay now starts at the last period's end before the log's end, and counts if it derives that end. Ignoring the audit log whenever 3 logs are intact was rejected: it may hold the only usable snapshot.
+An interim certificate in one survivor's log had the same effect. A replica logs one that it gets from a peer, and a liar can add one.
+
+The replay now starts at the last period's end before the certified batch, and counts if it derives that batch. Ignoring the audit log whenever 3 logs are intact was rejected: it may hold the only usable snapshot.

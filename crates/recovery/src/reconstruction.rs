@@ -160,7 +160,7 @@ impl Inputs<'_> {
             )?,
         };
         let ancestors = (self.audit_tail).map_or_else(Vec::new, AuditTail::list_ancestors);
-        let missing = evidence.extend_final_chain(&mut chain, &ancestors, intact_count)?;
+        let missing = evidence.extend_chain(&mut chain, &ancestors, intact_count)?;
         let implementations = Implementation::list_all();
         let image = genesis::execute_chain(
             (&initial, self.configuration),

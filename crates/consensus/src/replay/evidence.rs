@@ -173,24 +173,28 @@ impl<'a> Evidence<'a> {
     }
 
     /// Extends `chain` by the batches of the ticks that the survivors logged after its tip.
-    /// `intact_count` of them are distinct replicas whose logs have lost no record.
+    /// `intact_count` of them are distinct replicas whose logs have lost no record. If the base is
+    /// within a period, `ancestors` must have the batches before it, oldest first.
     pub fn extend_chain(
         &mut self,
         chain: &mut BatchChain,
+        ancestors: &[BatchId],
         intact_count: usize,
     ) -> Result<Option<MissingHistory>, ConflictingHistories> {
         let ticks = LoggedTicks::new(self.cluster, self.tick_records.iter());
         loop {
             let tip = chain.get_tip();
-            // A log is pruned only up to a checkpoint whose votes it holds.
-            let has_every_vote =
-                intact_count >= MATCH_QUORUM && self.iter_checkpoints().all(|batch| batch <= tip);
-            let missing_tick = ticks.find_missing_tick(tip, has_every_vote);
-            let mut batches = ticks.derive_batches(tip, missing_tick.unwrap_or(u64::MAX));
-            batches.truncate(match batches.first() {
-                Some(first) if first.parent() == tip => batches.len(),
-                _ => 0,
+            // Ticks replay only from a period's end, but an interim certificate can prove a later tip.
+            let parents = chain.batches.iter().map(|batch| batch.parent());
+            let base = (ancestors.iter().copied().chain(parents).chain([tip]))
+                .rfind(|batch| batch.view < FIRST_TICK || is_period_end(batch.view));
+            let replayed = base.and_then(|base| {
+                let (mut batches, missing_tick) = self.derive_children(&ticks, base, intact_count);
+                let index = batches.iter().position(|batch| batch.parent() == tip)?;
+                Some((batches.split_off(index), missing_tick))
             });
+            let (batches, missing_tick) =
+                replayed.unwrap_or_else(|| self.derive_children(&ticks, tip, intact_count));
             // The derived batches may connect later bodies, and a certificate of those.
             (self.bodies).extend(batches.iter().map(|batch| (batch.id(), batch.clone())));
             match self.find_chain(&[tip].into())? {
@@ -207,29 +211,23 @@ impl<'a> Evidence<'a> {
         }
     }
 
-    /// Like [`Self::extend_chain`], for a final tip that may be within a period, such as the end of an
-    /// audit log. `ancestors` are the batches before the tip, oldest first.
-    ///
-    /// Ticks replay only from the end of a period, so the logs must derive the tip again.
-    pub fn extend_final_chain(
-        &mut self,
-        chain: &mut BatchChain,
-        ancestors: &[BatchId],
+    /// Returns the batches that `ticks` yield after `base`, and the first tick that they lack.
+    fn derive_children(
+        &self,
+        ticks: &LoggedTicks<'_>,
+        base: BatchId,
         intact_count: usize,
-    ) -> Result<Option<MissingHistory>, ConflictingHistories> {
-        let tip = chain.get_tip();
-        let can_replay_from = |it: &BatchId| it.view < FIRST_TICK || is_period_end(it.view);
-        let base = ancestors.iter().copied().rfind(can_replay_from);
-        if let Some(base) = base.filter(|_| !can_replay_from(&tip)) {
-            let batches = Vec::new();
-            let mut replayed = BatchChain { base, batches };
-            let missing = self.extend_chain(&mut replayed, intact_count)?;
-            if let Some(index) = replayed.batches.iter().position(|it| it.id() == tip) {
-                chain.batches.extend(replayed.batches.drain(index + 1..));
-                return Ok(missing);
-            }
-        }
-        self.extend_chain(chain, intact_count)
+    ) -> (Vec<Arc<Batch>>, Option<u64>) {
+        // A log is pruned only up to a checkpoint whose votes it holds.
+        let has_every_vote =
+            intact_count >= MATCH_QUORUM && self.iter_checkpoints().all(|batch| batch <= base);
+        let missing_tick = ticks.find_missing_tick(base, has_every_vote);
+        let mut batches = ticks.derive_batches(base, missing_tick.unwrap_or(u64::MAX));
+        batches.truncate(match batches.first() {
+            Some(first) if first.parent() == base => batches.len(),
+            _ => 0,
+        });
+        (batches, missing_tick)
     }
 
     /// Refuses to choose between histories, which exist only after more than 2 faults.

@@ -60,7 +60,9 @@ impl Log {
         evidence.add_survivor(self.records.iter().cloned());
         let bases = [cluster.genesis.batch].into();
         let mut chain = evidence.find_chain(&bases).unwrap().unwrap();
-        let missing = evidence.extend_chain(&mut chain, intact_count).unwrap();
+        let missing = evidence
+            .extend_chain(&mut chain, &[], intact_count)
+            .unwrap();
         let ticks = chain.batches.iter().map(|it| it.id().view - FIRST_TICK);
         (ticks.collect(), missing)
     }
@@ -146,7 +148,7 @@ fn a_final_batch_within_a_period_is_extended_if_the_logs_derive_it() {
             base: batches[index].id(),
             batches: Vec::new(),
         };
-        let missing = evidence.extend_final_chain(&mut chain, &ancestors[..=index], 3);
+        let missing = evidence.extend_chain(&mut chain, &ancestors[..=index], 3);
         assert_eq!(missing.unwrap(), None);
         assert!((chain.batches.first()).is_none_or(|it| it.parent() == chain.base));
         chain.get_tip()
@@ -156,6 +158,17 @@ fn a_final_batch_within_a_period_is_extended_if_the_logs_derive_it() {
         assert_eq!(find_tip(&log.records, index), batches[last_index].id());
         assert_eq!(find_tip(&[], index), batches[index].id());
     }
+}
+
+#[test]
+fn a_logged_interim_certificate_does_not_end_the_replay() {
+    let mut log = Log::create();
+    (1..=PERIOD_TICKS + 40).for_each(|offset| log.add_decided_tick(offset, offset as u32));
+    let cluster = &log.identities[0].cluster;
+    let batches = replay_ticks(cluster, cluster.genesis.batch, log.records.iter());
+    log.add_finalization(batches[PERIOD_TICKS as usize + 32].id());
+    let expected = Vec::from_iter(0..=PERIOD_TICKS + 40);
+    assert_eq!(log.recover_ticks(5), (expected, None));
 }
 
 #[test]

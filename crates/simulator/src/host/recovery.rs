@@ -107,7 +107,7 @@ impl Simulation {
             let tip_tick = Some(chain.get_tip().view);
             let records = disks.iter().flat_map(|disk| disk.iter_records());
             evidence.add_survivor(records.filter(|it| find_tick(it) > tip_tick).cloned());
-            let missing = (evidence.extend_chain(&mut chain, survivors.len()))
+            let missing = (evidence.extend_chain(&mut chain, &[], survivors.len()))
                 .map_err(|it| it.to_string())?;
             // Execution is slow, and is needed only if a replica has executed a link that `schedule` lacks.
             let number = schedule.get_chain().number();
