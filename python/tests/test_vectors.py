@@ -128,6 +128,7 @@ def test_rules_example():
         ("Command", commands.Command),
         ("Restriction", commands.Restriction),
         ("CommandRefusal", commands.CommandRefusal),
+        ("SwitchDetection", commands.SwitchDetection),
         ("TrainStatus", commands.TrainStatus),
     ],
 )

@@ -63,7 +63,13 @@ class DispatcherDevice(Record):
     dispatcher: U32
 
 
-Device: TypeAlias = SensorDevice | TrainDevice | DispatcherDevice
+class ControllerDevice(Record):
+    """The controller of a block's switches."""
+
+    block: U32
+
+
+Device: TypeAlias = SensorDevice | TrainDevice | DispatcherDevice | ControllerDevice
 
 
 class Impose(Record):
@@ -243,6 +249,28 @@ class WithdrawYield(Record):
     train: U32
 
 
+class MoveSwitch(Record):
+    """Moves a switch of a block that has no holder. It needs two dispatchers."""
+
+    block: U32
+    switch_index: U16
+    position_index: U16
+
+
+class ClampSwitch(Record):
+    """Declares a switch clamped in a position, or with None free. It needs two dispatchers."""
+
+    block: U32
+    switch_index: U16
+    position_index: U16 | None
+
+
+class ShowSwitches(Record):
+    """Reads the state of a block's switches."""
+
+    block: U32
+
+
 Command: TypeAlias = (
     Impose
     | Lift
@@ -268,6 +296,9 @@ Command: TypeAlias = (
     | ShowTrainDetails
     | Yield
     | WithdrawYield
+    | MoveSwitch
+    | ClampSwitch
+    | ShowSwitches
 )
 
 
@@ -380,6 +411,24 @@ class NotAuthorized(Record):
     """A guest may only query, impose stops and lift its own."""
 
 
+class NoSwitchControl(Record):
+    """The cluster does not control switches."""
+
+
+class UnknownSwitch(Record):
+    """The block has no such switch, or the switch no such position."""
+
+
+class SwitchClamped(Record):
+    """The switch is clamped."""
+
+
+class BlockHeld(Record):
+    """The block of the switch has a holder."""
+
+    holder: U32
+
+
 CommandRefusal: TypeAlias = (
     UnknownTrain
     | UnknownDevice
@@ -407,6 +456,10 @@ CommandRefusal: TypeAlias = (
     | NameInUse
     | InvalidLeader
     | NotAuthorized
+    | NoSwitchControl
+    | UnknownSwitch
+    | SwitchClamped
+    | BlockHeld
 )
 
 
@@ -626,6 +679,54 @@ class FullTrainDetails(Record):
     queue_position: U32
 
 
+class Position(Record):
+    """A switch is at rest and locked in the position with this index."""
+
+    index: U16
+
+
+class Undetected(Record):
+    """A switch is moving, is jammed or has lost its detection."""
+
+
+class Trailed(Record):
+    """A vehicle has forced a switch open."""
+
+
+SwitchDetection: TypeAlias = Position | Undetected | Trailed
+
+
+class SwitchPosition(Record):
+    """One position of one of a block's switches."""
+
+    switch_index: U16
+    position_index: U16
+
+
+class SwitchObservation(Record):
+    """A controller's newest detections, one per switch."""
+
+    date_ms: U64
+    detections: tuple[SwitchDetection, ...]
+
+
+class SwitchCommand(Record):
+    """A command that a controller has yet to execute."""
+
+    serial: Serial
+    positions: tuple[SwitchPosition, ...]
+
+
+class SwitchDetails(Record):
+    """The reply to `ShowSwitches`."""
+
+    block: U32
+    observation: SwitchObservation | None
+    command: SwitchCommand | None
+    clamps: tuple[SwitchPosition, ...]
+    controls_switches: bool
+
+
 CommandReply: TypeAlias = (
     Refused
     | AwaitingConfirmation
@@ -643,4 +744,5 @@ CommandReply: TypeAlias = (
     | PartlyImposed
     | RestrictionDetailsPage
     | FullTrainDetails
+    | SwitchDetails
 )

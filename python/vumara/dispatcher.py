@@ -23,6 +23,8 @@ CONFIRMED_COMMANDS = (
     commands.ReinstateTrain,
     commands.RevokeKeys,
     commands.WithSerial,
+    commands.MoveSwitch,
+    commands.ClampSwitch,
 )
 """The commands that may need a second dispatcher."""
 QUERIES = (
@@ -36,6 +38,7 @@ QUERIES = (
     commands.ShowTrain,
     commands.ShowTrainDetails,
     commands.ShowBlock,
+    commands.ShowSwitches,
 )
 
 
