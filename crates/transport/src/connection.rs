@@ -109,6 +109,9 @@ fn create_transport_config(remote: SocketAddr) -> Arc<TransportConfig> {
 /// The socket identifies the connection, so each has its own endpoint and no connection ID.
 fn create_endpoint() -> Endpoint {
     let mut config = EndpointConfig::default();
+    // QUIC skips packet numbers at random, which would make tests in virtual time unrepeatable.
+    #[cfg(test)]
+    config.rng_seed(Some([0; 32]));
     (config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(0))))
         .max_udp_payload_size(MAX_LOOPBACK_DATAGRAM_BYTES)
         .expect("the size is within QUIC's range");
