@@ -40,6 +40,8 @@ replaced binary win over the record. A review before any code found these proble
 - "The audit log just continues" held only for equal state formats. With two real builds, `audit verify` compared its own encoding with the other release's checkpoints, and after
   going back the dashboard was stale for a whole segment. Verification now converts its state, and a segment with a later snapshot ends at the next checkpoint.
 - Passing the device listener as standard input, which needs no `unsafe`, collides with the control channel of the harness's faulty replicas. Those bind again.
+- Believing one peer's certificate for an upgrade that the own state has not scheduled. A liar with 5 replaced keys could sign one for a tick of theirs, and a wiped or
+  long-absent replica then deleted its files and entered a release that no peer ran. The true certificate can have replaced signers too, so 3 peers must serve it.
 - `exec` must run on the main thread. The parent-death signal belongs to the thread, so a successor of another thread would outlive its supervisor.
 
 - Counting a train's new connection as that replica's notification, so that 3 reconnections repeat its request and renew its watch. Two liars and one reconnection

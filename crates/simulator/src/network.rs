@@ -8,7 +8,7 @@ use rand::RngExt;
 use std::rc::Rc;
 use vumara_consensus::MAX_SET_INPUTS;
 use vumara_consensus::message::Message;
-use vumara_protocol::{ReplicaId, ReplicaMask};
+use vumara_protocol::{ReplicaId, ReplicaMask, UpgradeCertificate};
 
 /// The server dials a missing peer this often.
 const DIAL_INTERVAL_US: Micros = 25 * MILLISECOND;
@@ -42,6 +42,8 @@ pub(crate) struct Network {
     pub(crate) filtered_replicas: ReplicaMask,
     links: [[Link; HOST_COUNT]; HOST_COUNT],
     queues: SiteQueues,
+    /// See [`crate::Simulation::serve_forged_certificate`].
+    pub(crate) forged_certificate: Option<UpgradeCertificate>,
     /// By host, the upgrade that started its release. Different releases have no link.
     pub(crate) upgrade_numbers: [u32; HOST_COUNT],
     /// Messages that wait for a partition to end.

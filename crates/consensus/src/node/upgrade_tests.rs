@@ -129,6 +129,30 @@ fn a_state_that_differs_from_the_certified_one_is_not_exported() {
     assert_eq!(node.export_upgrade(LATER, 0).unwrap().snapshot, None);
 }
 
+fn serve_certificate(
+    node: &mut Node,
+    now: Micros,
+    peer_indexes: &[usize],
+    certificate: &UpgradeCertificate,
+) {
+    for index in peer_indexes {
+        node.add_upgrade_certificate(now, get_replica(*index), certificate.clone());
+    }
+}
+
+#[test]
+fn an_unscheduled_upgrade_needs_3_peers_that_serve_it_within_1_s() {
+    let [certificate, other] = [LAST_TICK, LAST_TICK + PERIOD_TICKS]
+        .map(|tick| sign_certificate(&[1, 2, 3, 4, 5], create_statement(tick, 0)));
+    let mut node = start_node(FIRST_TICK, UpgradeStart::default(), Reservation::default());
+    serve_certificate(&mut node, 0, &[1, 2, 2], &certificate);
+    serve_certificate(&mut node, 0, &[3], &other);
+    serve_certificate(&mut node, SECOND, &[4, 5], &certificate);
+    assert!(node.export_upgrade(SECOND + LATER, 0).is_none());
+    serve_certificate(&mut node, SECOND, &[6], &certificate);
+    assert!(node.export_upgrade(SECOND + LATER, 0).is_some());
+}
+
 #[test]
 fn no_certificate_counts_that_contradicts_the_state_or_lacks_a_quorum() {
     let snapshot_tick = LAST_TICK - PERIOD_TICKS;
@@ -143,7 +167,7 @@ fn no_certificate_counts_that_contradicts_the_state_or_lacks_a_quorum() {
         sign_certificate(&[1, 2, 3, 4, 5], create_statement(known_tick, 0)),
     ] {
         let mut node = start_node(snapshot_tick, create_schedule(), Reservation::default());
-        node.add_upgrade_certificate(0, certificate.clone());
+        serve_certificate(&mut node, 0, &[1, 2, 3], &certificate);
         let message = Message::UpgradeCertificate(certificate.clone().into());
         node.handle_message(0, get_replica(1), message);
         assert!(node.export_upgrade(LATER, 0).is_none(), "{certificate:?}");
@@ -167,7 +191,7 @@ fn a_replica_that_missed_the_change_follows_only_a_certificate_that_it_has_asked
         let message = Message::UpgradeCertificate(certificate.clone().into());
         node.handle_message(0, get_replica(1), message);
         assert!(node.export_upgrade(LATER, 0).is_none());
-        node.add_upgrade_certificate(0, certificate.clone());
+        serve_certificate(&mut node, 0, &[1, 2, 3], &certificate);
         let export = node.export_upgrade(SILENCE_TIMEOUT, 0).unwrap();
         assert_eq!((export.snapshot, export.is_history_lost), (None, expected));
     }
@@ -185,7 +209,7 @@ fn an_upgraded_replica_ignores_the_past_upgrade_and_an_earlier_state() {
     let status = node.get_status(0);
     assert_eq!((status.tick, status.upgrade_tick), (LAST_TICK, None));
     let certificate = sign_certificate(&[1, 2, 3, 4, 5], create_statement(LAST_TICK, 0));
-    node.add_upgrade_certificate(0, certificate);
+    serve_certificate(&mut node, 0, &[1, 2, 3], &certificate);
     assert!(node.export_upgrade(LATER, 0).is_none());
 }
 

@@ -3,12 +3,12 @@
 use super::Node;
 use super::receiving::{Violation, require};
 use crate::message::Message;
-use crate::timing::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT};
+use crate::timing::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, VOTE_LIFETIME};
 use crate::{LogRecord, Micros, Reservation, SECOND};
 use std::sync::Arc;
 use vumara_protocol::{
-    AGREEMENT_QUORUM, Batch, BatchId, REPLICA_COUNT, ReplicaId, ScheduledUpgrade, SnapshotImage,
-    UpgradeCertificate, UpgradeStatement, UpgradeVote,
+    AGREEMENT_QUORUM, Batch, BatchId, MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ScheduledUpgrade,
+    SnapshotImage, UpgradeCertificate, UpgradeStatement, UpgradeVote,
 };
 
 /// How often a vote or the certificate is sent again.
@@ -66,6 +66,8 @@ pub(super) struct Upgrades {
     scheduled: Option<ScheduledUpgrade>,
     /// By signer, its last valid vote on `scheduled`.
     votes: [Option<UpgradeVote>; REPLICA_COUNT],
+    /// By peer, the last unscheduled upgrade whose certificate it has served, and when.
+    served: [Option<(UpgradeStatement, Micros)>; REPLICA_COUNT],
     /// With the time of its arrival.
     certificate: Option<(UpgradeCertificate, Micros)>,
     resend_at: Micros,
@@ -78,6 +80,7 @@ impl Upgrades {
             is_admitted: start.is_admitted && start.last_batch.is_some(),
             scheduled: None,
             votes: Default::default(),
+            served: Default::default(),
             certificate: None,
             resend_at: 0,
         };
@@ -121,6 +124,19 @@ impl Upgrades {
         }
     }
 
+    /// Records that `peer` serves `statement`, and returns whether a correct replica does too.
+    fn record_served(
+        &mut self,
+        now: Micros,
+        peer: ReplicaId,
+        statement: &UpgradeStatement,
+    ) -> bool {
+        self.served[peer.index()] = Some((statement.clone(), now));
+        let matching = (self.served.iter().flatten())
+            .filter(|(held, served_at)| held == statement && now < served_at + VOTE_LIFETIME);
+        matching.count() >= MATCH_QUORUM
+    }
+
     fn set_certificate(&mut self, now: Micros, certificate: UpgradeCertificate) {
         (self.certificate, self.resend_at) = (Some((certificate, now)), now);
     }
@@ -162,17 +178,27 @@ impl Node {
         Ok(())
     }
 
-    /// Takes an unverified certificate from a peer's device port. A driver asks those while no tick
+    /// Takes an unverified certificate from the device port of `peer`. A driver asks those while no tick
     /// is applied, since the peers may run another release. The certificate is ignored if it is
     /// invalid or outdated, or if this replica knows that no release ends at its tick.
-    pub fn add_upgrade_certificate(&mut self, now: Micros, certificate: UpgradeCertificate) {
-        let (statement, upgrades) = (&certificate.statement, &self.upgrades);
+    ///
+    /// Replaced keys can sign a certificate for one of their ticks, so an upgrade that the own state has
+    /// not scheduled needs 3 peers that serve it. Its 3 correct signers have it scheduled, and do.
+    pub fn add_upgrade_certificate(
+        &mut self,
+        now: Micros,
+        peer: ReplicaId,
+        certificate: UpgradeCertificate,
+    ) {
+        let (statement, upgrades) = (&certificate.statement, &mut self.upgrades);
+        let is_scheduled = upgrades.is_scheduled(statement);
         let tick = statement.get_last_tick();
         let held_tick = (upgrades.certificate.as_ref())
             .map_or(upgrades.previous_tick, |it| it.0.statement.get_last_tick());
         if tick > held_tick
-            && (upgrades.is_scheduled(statement) || tick > self.history.get_known_key_tick())
+            && (is_scheduled || tick > self.history.get_known_key_tick())
             && certificate.verify(&self.identity.cluster).is_ok()
+            && (is_scheduled || upgrades.record_served(now, peer, statement))
         {
             self.upgrades.set_certificate(now, certificate);
         }

@@ -77,14 +77,16 @@ pub fn open_installation(
 
 /// The ordering thread's end of the channels to the [`Upgrader`].
 pub(crate) struct NodeChannels {
-    certificates: Receiver<UpgradeCertificate>,
+    certificates: Receiver<(ReplicaId, UpgradeCertificate)>,
     exports: SyncSender<UpgradeExport>,
 }
 
 impl NodeChannels {
     /// `archived_height` is the last batch that the archive has synced.
     pub fn serve_node(&self, node: &mut Node, now: Micros, archived_height: u64) {
-        (self.certificates.try_iter()).for_each(|it| node.add_upgrade_certificate(now, it));
+        for (peer, certificate) in self.certificates.try_iter() {
+            node.add_upgrade_certificate(now, peer, certificate);
+        }
         if let Some(export) = node.export_upgrade(now, archived_height) {
             // The previous one is still waiting, or the replica is stopping.
             _ = self.exports.try_send(export);
@@ -94,7 +96,7 @@ impl NodeChannels {
 
 /// The other end.
 pub(crate) struct UpgraderChannels {
-    certificates: Sender<UpgradeCertificate>,
+    certificates: Sender<(ReplicaId, UpgradeCertificate)>,
     exports: Receiver<UpgradeExport>,
 }
 
@@ -172,7 +174,7 @@ impl Upgrader {
                             fetch_upgrade_report(address).map(|it| it.certificate)
                         {
                             // The receiver is gone only during a shutdown.
-                            _ = certificates.send(certificate);
+                            _ = certificates.send((peer, certificate));
                         }
                     })?,
             );

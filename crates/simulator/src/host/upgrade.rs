@@ -28,7 +28,7 @@ const EXECUTION_START_US: Micros = 60 * MILLISECOND;
 pub(super) struct UpgradeThread {
     /// The newest one that the process has exported.
     certificate: Option<UpgradeCertificate>,
-    responses: Mailbox<UpgradeCertificate>,
+    responses: Mailbox<(ReplicaId, UpgradeCertificate)>,
     fetched_at: Micros,
     /// The record that is being written, with the end of the write. The other threads continue.
     write: Option<(Micros, UpgradeExport)>,
@@ -73,8 +73,8 @@ impl Process {
     pub(super) fn export_upgrade(&mut self, host: HostId, world: &mut World) -> Result<(), Halt> {
         let now = self.read_clock(world);
         let (thread, node) = (&mut self.upgrade, &mut self.ordering.node);
-        while let Some(certificate) = thread.responses.pop_arrived(world.now) {
-            node.add_upgrade_certificate(now, certificate);
+        while let Some((peer, certificate)) = thread.responses.pop_arrived(world.now) {
+            node.add_upgrade_certificate(now, peer, certificate);
         }
         if thread.write.is_some() {
             return Ok(());
@@ -204,7 +204,8 @@ impl Host {
                     false => Some(certificate.clone()),
                 };
                 let arrival = world.now + FETCH_HOP_COUNT * world.draw_link_delay(*peer, own);
-                (certificate.into_iter()).for_each(|it| thread.responses.push_item(arrival, it));
+                (certificate.into_iter())
+                    .for_each(|it| thread.responses.push_item(arrival, (*peer, it)));
             }
         }
     }
@@ -215,6 +216,9 @@ fn draw_false_response(
     world: &mut World,
     certificate: &UpgradeCertificate,
 ) -> Option<UpgradeCertificate> {
+    if let Some(forged) = &world.network.forged_certificate {
+        return Some(forged.clone());
+    }
     let mut statement = certificate.statement.clone();
     match world.random.random_range(0..4) {
         0 | 1 => return None,
@@ -235,6 +239,11 @@ fn draw_false_response(
 }
 
 impl Simulation {
+    /// Has the faulty replicas serve `certificate` in place of the true one.
+    pub fn serve_forged_certificate(&mut self, certificate: UpgradeCertificate) {
+        self.world.network.forged_certificate = Some(certificate);
+    }
+
     /// Call it periodically. Before the first certificate, a request would have no effect.
     pub(crate) fn run_upgrade_threads(&mut self) {
         let served: Vec<_> = (self.hosts.iter())
