@@ -111,10 +111,3 @@ fn seed_with_a_backlog_of_small_batches_keeps_the_deadline() {
 fn seed_with_an_exclusion_under_a_raised_hop_bound_keeps_the_deadline() {
     assert_eq!(run_seed(36_002_922).violations, []);
 }
-
-/// A sensor is still unanswered 1 s after an outage. The cause has not been traced.
-#[test]
-#[should_panic(expected = "check: Deadline")]
-fn seed_with_a_late_report_after_an_outage_keeps_the_deadline() {
-    assert_eq!(run_seed(2_031_171_061).violations, []);
-}

@@ -2,7 +2,8 @@
 
 use super::line::get_area;
 use super::oracle::TrainStop;
-use super::{CONSOLE_INDEX, Railway};
+use super::train::Intention;
+use super::{CONSOLE_INDEX, FIRST_GATEWAY_INDEX, Railway};
 use crate::{Check, Effect, Fault, MILLISECOND, Micros, Random, Report, SECOND, Stop};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
@@ -24,9 +25,10 @@ pub(crate) fn run_schedule(seed: u64, variant: u64) -> Report {
     let mut railway = Railway::start(seed, random.random_range(2..=3), random);
     railway.run_for(2 * SECOND);
     railway.run_faults(4 * SECOND);
-    match seed % 2 {
-        0 => railway.run_stop(),
-        _ => railway.run_recovery(),
+    match seed % 4 {
+        1 => railway.run_random_recovery(),
+        3 => railway.run_contended_recovery(),
+        _ => railway.run_stop(),
     }
     railway.run_faults(2 * SECOND);
     railway.run_final_checks();
@@ -94,14 +96,21 @@ impl Railway {
         });
     }
 
-    /// Stops a train in the area of its front or its destination, and often restarts it while that is dead.
+    /// Returns a train that holds a block beyond a border, with the area of that block.
+    fn find_approaching_train(&self) -> Option<(usize, AreaId)> {
+        self.trains.iter().enumerate().find_map(|(index, train)| {
+            let positions = train.list_permitted_positions(self.now, &self.processes[index]);
+            let area = get_area(*positions.last()?);
+            (area != get_area(train.get_front())).then_some((index, area))
+        })
+    }
+
+    /// Stops a train, if possible in an area that it has not entered, and often restarts it while that is dead.
     fn run_stop(&mut self) {
-        let train_index = self.random.random_range(0..self.trains.len());
-        let train = &self.trains[train_index];
-        let area = get_area(match self.random.random() {
-            true => train.get_front(),
-            false => train.intention.destination,
-        });
+        self.run_until(4 * SECOND, |it| it.find_approaching_train().is_some());
+        let (train_index, area) = (self.find_approaching_train())
+            .unwrap_or_else(|| (0, get_area(self.trains[0].get_front())));
+        self.trains[train_index].is_standing = self.random.random();
         let (id, train) = (STOP_ID, TrainId(train_index as u32));
         let restriction = Restriction::StopTrain { train };
         self.run_command(area, Command::Impose { id, restriction });
@@ -112,6 +121,7 @@ impl Railway {
             has_applied: false,
         });
         self.run_faults(SECOND);
+        self.trains[train_index].is_standing = false;
         if self.random.random() {
             self.stop_area(area, 3 * SECOND);
             self.restart_train(train_index);
@@ -121,23 +131,23 @@ impl Railway {
         self.run_command(area, Command::Lift { id });
     }
 
-    /// Recovers an area from 1 to 4 disks. With 1 or 2, the others keep ordering, and the devices
-    /// move to the new epoch one by one. The dispatchers lift the stop as early as they can.
-    fn run_recovery(&mut self) {
-        let area = self.draw_area();
-        let survivor_count = *[1, 2, 2, 2, 3, 4]
-            .choose(&mut self.random)
-            .expect("the list is not empty");
+    /// Recovers `area` from `survivor_count` disks, and lifts the stop as early as possible. With 1 or
+    /// 2, the other replicas keep ordering for the processes that `is_outdated`, by index.
+    fn recover_area(
+        &mut self,
+        area: AreaId,
+        survivor_count: usize,
+        is_outdated: impl Fn(usize) -> bool,
+    ) -> bool {
         let survivors = ReplicaId::all().sample(&mut self.random, survivor_count);
         tracing::info!(time_us = self.now, ?area, ?survivors, "recovery");
         if let Err(cause) = self.areas[area.index()].recover_epoch(&survivors, &mut self.random) {
-            return self.report.add_violation(self.now, Check::Recovery, cause);
+            self.report.add_violation(self.now, Check::Recovery, cause);
+            return false;
         }
         self.report.count_effects(Effect::Recovery, 1);
-        for process in &mut self.processes[..CONSOLE_INDEX] {
-            process
-                .outdated_areas
-                .extend(self.random.random_ratio(3, 4).then_some(area));
+        for index in (0..CONSOLE_INDEX).filter(|index| is_outdated(*index)) {
+            self.processes[index].outdated_areas.insert(area);
         }
         // An idle client could take 30 s to notice.
         self.consoles[area.index()].command = Some(Command::ListRestrictions { first_id: STOP_ID });
@@ -153,6 +163,57 @@ impl Railway {
                 id: RECOVERY_STOP_ID,
             },
         );
+        true
+    }
+
+    /// Has two neighbours in different epochs ask for the track between them, while its sensors change the epoch.
+    fn run_contended_recovery(&mut self) {
+        let fronts: Vec<_> = self.trains.iter().map(|it| it.get_front()).collect();
+        let lower_index = usize::from(fronts[2] - fronts[1] > fronts[1] - fronts[0]);
+        let (lower, upper) = (fronts[lower_index], fronts[lower_index + 1]);
+        for train in &mut self.trains {
+            (train.is_standing, train.intention.destination) = (true, train.get_front());
+        }
+        (self.areas.iter_mut()).for_each(|area| area.get_newest_scheduler().end_faults());
+        self.run_for(SECOND);
+        let (area, adopting_index) = (
+            get_area(lower.midpoint(upper)),
+            lower_index + self.random.random_range(0..2),
+        );
+        if !self.recover_area(area, 1, |index| index != adopting_index) {
+            return;
+        }
+        for (index, is_upward, destination) in
+            [(lower_index, true, upper), (lower_index + 1, false, lower)]
+        {
+            self.trains[index].intention = Intention {
+                is_upward,
+                destination,
+                marks: u64::MAX,
+            };
+        }
+        self.run_for(SECOND);
+        (self.processes[FIRST_GATEWAY_INDEX..].iter_mut()).for_each(|it| it.outdated_areas.clear());
+        self.run_for(3 * SECOND);
+        self.trains.iter_mut().for_each(|it| it.is_standing = false);
+        self.end_old_epoch(area);
+    }
+
+    fn run_random_recovery(&mut self) {
+        let (area, outdated_mask) = (
+            self.draw_area(),
+            self.random.random::<u8>() | self.random.random::<u8>(),
+        );
+        let survivor_count = self.random.random_range(1..=4);
+        if self.recover_area(area, survivor_count, |index| {
+            outdated_mask >> index & 1 == 1
+        }) {
+            self.end_old_epoch(area);
+        }
+    }
+
+    /// Moves the devices between the epochs, and finally to the new one.
+    fn end_old_epoch(&mut self, area: AreaId) {
         // A process that returns to the old replicas must not use them.
         for _ in 0..8 {
             let process = &mut self.processes[self.random.random_range(0..CONSOLE_INDEX)];

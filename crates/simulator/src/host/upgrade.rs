@@ -90,6 +90,7 @@ impl Process {
             (world.report).count_effects(Effect::MissingProgram, is_missing.into());
         }
         if !is_missing {
+            world.check_exported_history(host.replica, &export);
             thread.write = Some((begin_write(host, world, world.config.snapshot_us)?, export));
         }
         Ok(())

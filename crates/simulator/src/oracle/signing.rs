@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, HashSet};
 use vumara_consensus::agreement::FIRST_COORDINATED_BALLOT;
 use vumara_consensus::message::{InputSet, Message};
 use vumara_consensus::timing::MAX_OPEN_TICKS;
-use vumara_consensus::{LogRecord, Reservation, StartState};
+use vumara_consensus::{LogRecord, Reservation, StartState, UpgradeExport};
 use vumara_protocol::{Claim, REPLICA_COUNT, ReplicaId, Statement, TickStatement};
 
 #[derive(Default)]
@@ -60,6 +60,17 @@ impl World {
     pub(crate) fn record_admitted_successor(&mut self, replica: ReplicaId) {
         self.signing.signers[replica.index()].is_starting = false;
         *self.safety.get_damage(replica) = None;
+    }
+
+    /// Checks that only a rejoin, and no upgrade, ends the loss of the vote history of `replica`.
+    pub(crate) fn check_exported_history(&mut self, replica: ReplicaId, export: &UpgradeExport) {
+        let is_lost = self.signing.signers[replica.index()]
+            .reservation
+            .is_history_lost;
+        if is_lost && self.is_correct(replica) && !export.is_history_lost && !export.is_admitted {
+            let message = format!("replica={replica} exports its lost vote history as intact");
+            self.add_violation(Check::VoteDurability, message);
+        }
     }
 
     pub(crate) fn check_synced_record(&mut self, replica: ReplicaId, record: &LogRecord) {

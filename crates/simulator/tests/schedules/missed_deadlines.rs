@@ -19,7 +19,8 @@ use vumara_consensus::Phase;
 use vumara_consensus::message::{Heartbeat, Message};
 use vumara_consensus::timing::PERIOD_TICKS;
 use vumara_simulator::{
-    Check, Config, Damage, Fault, Healing, LinkSet, MessageKind, Report, Topology, run_seed,
+    Check, Config, Damage, Fault, Healing, LinkSet, MILLISECOND, MessageKind, Report, SECOND,
+    Topology, run_seed,
 };
 
 /// Any violation other than a missed deadline fails with another message.
@@ -283,4 +284,44 @@ fn slow_replay_after_a_restart_of_all_replicas_keeps_the_deadline() {
 #[test]
 fn device_keeps_the_deadline_while_one_of_its_3_replicas_has_an_unpublished_key() {
     assert_no_deadline_is_missed(run_seed(1_040_019_677));
+}
+
+/// The open ticks take 500 ms. A report then waits behind those of the outage, which fill several sets.
+#[test]
+#[should_panic(expected = "the deadline is missed")]
+fn reports_after_an_outage_under_load_keep_the_deadline_beside_2_liars_on_a_national_network() {
+    assert_deadline_is_kept((0..8).map(|seed| {
+        let mut cluster = Cluster::start_scripted(Config {
+            seed,
+            topology: Topology::NATIONAL,
+            sync_us: 3_000,
+            spare_block_count: 30_000,
+            ..create_site_config(0, &[C, D])
+        });
+        cluster.simulation.begin_fault(Fault::Load {
+            reports_per_s: 15_000,
+        });
+        cluster.begin_attack(&[C, D], PeerFault::PartialProposal);
+        cluster.begin_attack(&[C, D], PeerFault::Adaptive(Strategy::LATE_ECHO));
+        cluster.run_for_ms(1_000);
+        let partition = cluster.partition_replicas(&[C, X], Healing::Retransmit);
+        let silence = cluster.partition_replicas(&[D], Healing::Silent);
+        cluster.run_for_ms(3_300);
+        cluster.simulation.end_fault(silence);
+        cluster.simulation.end_fault(partition);
+        cluster
+    }));
+}
+
+/// No tick is ordered while each replica writes the last checkpoint, the record and the converted state.
+#[test]
+#[should_panic(expected = "the deadline is missed")]
+fn upgrade_keeps_the_deadline_if_a_snapshot_takes_300_ms() {
+    let mut cluster = Cluster::start_scripted(Config {
+        snapshot_us: 300 * MILLISECOND,
+        ..create_site_config(20, &[])
+    });
+    cluster.simulation.start_upgrade();
+    assert!((cluster.simulation).run_until(60 * SECOND, |it| !it.is_changing()));
+    assert_deadline_is_kept([cluster]);
 }
