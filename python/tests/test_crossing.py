@@ -220,6 +220,16 @@ def test_stop_in_a_superseded_reply_applies_in_all_areas(script):
     assert script.list_permitted() == []
 
 
+def test_stop_of_an_area_beyond_a_gap_applies_after_a_restart():
+    script = Script([(0,), None])
+    script.planner.restore_stop(1)
+    script.planner.request_path(PATH, [3])
+    certify_input(script.trains[1], outcome=SessionOutcome.SESSION_MISMATCH, session=0)
+    script.certify_reply(1, Described(), (0,), stop_order=1)
+    script.accept_request(0)
+    assert (script.get_requests()[1], script.list_permitted()) == (Enter((0,), 0), [])
+
+
 def test_recall_ends_the_requests_for_more_track(script):
     script.planner.request_path(PATH, [1, 4])
     script.accept_request(0, Obstructed(1, Held(RECALL_HOLDER)), (0, 2))

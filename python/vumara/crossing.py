@@ -298,7 +298,8 @@ class Planner:
             area, segment = areas[path[index][0]], path[index][1]
             if not self._is_kept(index) or segment // 2 in area.established_links:
                 return False
-            return area.get_detection(segment) in detections
+            # A stop applies only while the train keeps a block in its area.
+            return not area.is_stopping and area.get_detection(segment) in detections
 
         stray: set[int] = set()
         answered = takewhile(lambda index: areas[path[index][0]].train.reply, range(len(path)))

@@ -329,7 +329,9 @@ impl Planner {
             false => gap_index,
         };
         for it in &path[start..gap_index + answered_count] {
+            // A stop applies only while the train keeps a block in its area.
             if !is_reached(areas, it)
+                && !areas[it.area.index()].is_stopping()
                 && find_detection(areas, it).is_some_and(|it| it != Detection::Occupied)
             {
                 areas[it.area.index()].provisional_segments.push(it.segment);

@@ -225,6 +225,18 @@ fn restarted_train_waits_for_a_slower_area_that_has_stopped_it() {
 }
 
 #[test]
+fn stop_of_an_area_beyond_a_gap_applies_after_a_restart() {
+    let mut world = start_line(&[0, 0, 1]);
+    assert_eq!(run_move(&mut world, 0, 0..=1, 0..=3, u64::MAX), 3);
+    world.send_command(1, &STOP_ALL);
+    world.run_steps(2);
+    assert_eq!(run_move(&mut world, 0, 0..=1, 0..=1, u64::MAX), 0);
+    world.restart_train(0);
+    assert_eq!(run_move(&mut world, 0, 0..=1, 0..=3, u64::MAX), 0);
+    assert_eq!(world.count_held_blocks(0), [1, 1]);
+}
+
+#[test]
 fn stop_in_a_superseded_reply_applies_in_every_area() {
     let mut world = start_line(&[0, 1, 1]);
     assert_eq!(run_move(&mut world, 0, 0..=1, 0..=3, u64::MAX), 3);
