@@ -94,3 +94,9 @@ distance at once, and the test passes unchanged. So it shows less than its name 
 bound with 4 of 20 other seeds, at up to 266 ms. When all syncs rise from 0.5 to 20 ms, the ticks in flight reach the limit of 32 before the interval has
 followed. Three correct replicas then double their interval and two do not, the clocks part by 10 ticks, and one tick takes about 115 ms longer. The search
 of 13 core-hours without a failure was at `0db79e0`, before that limit existed. Not fixed: the doubling should depend on a value that all replicas share.
+
+## A late report after an outage
+
+At `a9d97a82`, a sensor of seed 2,031,171,061 waited 1,103 ms after an outage of 3.3 s, on the national network with 2 liars and 15,000 reports a second. The open ticks took 500 ms.
+The outage's reports then left in batches of about 4,096 for 600 ms, and the sensor was answered with the last of them. No fix was made. Later changes
+moved the seed's longest wait to 730 ms, so it no longer shows the cause. A named schedule with outages of 2 to 5 s reached at most 810 ms in 40 runs.

@@ -6,6 +6,7 @@
 //!   1.1 s, and 2 orderings of about 300 ms each follow. On limited disks each takes up to 500 ms.
 //!   In the log: Ticks advance. Usually 2 replicas are faulty, and the device opens a session or
 //!   reaches only 3 replicas.
+//! - **Upgrade.** The state is written 3 times in sequence. In the log: All replicas stop and start.
 //! - **Start on slow links.** The first 32 ticks split, and their evidence fills links of 12
 //!   Mbit/s. In the log: The first 1.5 s, with hop bounds over 100 ms
 //! - **Replay.** After a restart of all replicas, most execute the batches since their snapshots
@@ -284,33 +285,6 @@ fn slow_replay_after_a_restart_of_all_replicas_keeps_the_deadline() {
 #[test]
 fn device_keeps_the_deadline_while_one_of_its_3_replicas_has_an_unpublished_key() {
     assert_no_deadline_is_missed(run_seed(1_040_019_677));
-}
-
-/// The open ticks take 500 ms. A report then waits behind those of the outage, which fill several sets.
-#[test]
-#[should_panic(expected = "the deadline is missed")]
-fn reports_after_an_outage_under_load_keep_the_deadline_beside_2_liars_on_a_national_network() {
-    assert_deadline_is_kept((0..8).map(|seed| {
-        let mut cluster = Cluster::start_scripted(Config {
-            seed,
-            topology: Topology::NATIONAL,
-            sync_us: 3_000,
-            spare_block_count: 30_000,
-            ..create_site_config(0, &[C, D])
-        });
-        cluster.simulation.begin_fault(Fault::Load {
-            reports_per_s: 15_000,
-        });
-        cluster.begin_attack(&[C, D], PeerFault::PartialProposal);
-        cluster.begin_attack(&[C, D], PeerFault::Adaptive(Strategy::LATE_ECHO));
-        cluster.run_for_ms(1_000);
-        let partition = cluster.partition_replicas(&[C, X], Healing::Retransmit);
-        let silence = cluster.partition_replicas(&[D], Healing::Silent);
-        cluster.run_for_ms(3_300);
-        cluster.simulation.end_fault(silence);
-        cluster.simulation.end_fault(partition);
-        cluster
-    }));
 }
 
 /// No tick is ordered while each replica writes the last checkpoint, the record and the converted state.

@@ -1,0 +1,51 @@
+# Upgrades, recoveries and areas in the simulator
+
+The three features had tests on processes and on mocks, but no random schedules. Each got its own range of seeds, so that the seeds which tests name keep their runs.
+The trace hash of seeds 0 to 39 did not change.
+
+## Choices
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Where do an upgrade's faults go? | In bursts near the last tick, the first conversion and the first new batch | Uniformly: over 2,048 ticks of normal operation precede those. |
+| Does the deadline allow for the restart? | Not for a replica that was voting | Counting it as a restart, which would exempt every upgrade |
+| Several areas | One `Simulation` without clients per epoch, in steps of 1 ms | One `World` with all hosts, whose tables and checks assume 7 replicas |
+| A recovered epoch's keys | Ed25519 for what devices verify, since they read the manifest | Ed25519 for ticks too, which costs a hundred times as much as the keyed hash |
+
+A network's history is not checked, no seed has an upgrade and a recovery or a network, and all releases have one state format.
+
+## Findings
+
+| Finding | Found by | Result |
+|---|---|---|
+| A stopped train was permitted after a restart, because the block that carried the stop lay beyond a gap and was given back. Both clients had it. | Seed 4,000,000,018 | Fixed |
+| One liar with 5 replaced keys could send a replica into a release that no peer runs. | Reading | [Fixed](upgrade.md#what-failed-while-building-it) |
+| An upgrade writes the state 3 times in sequence. The 3 traced misses had the national network, liars and 100 ms per write, and took up to 1,102 ms. | Seeds | Open |
+
+## Seeded defects
+
+They were measured in one build that selects a defect at run time.
+
+| Defect | Check | Seeds in which it fails |
+|---|---|---|
+| `upgrade-on-3-votes` | `upgrade` | 7 of 20 |
+| `tick-after-the-last` | `upgrade` | 20 of 20 |
+| `unverified-upgrade` | `upgrade` | 8 of 20 |
+| `upgrade-forgets-loss` | `vote_durability` | 1 of 16; 0 of 20 until the export itself was checked |
+| `upgrade-admits-all` | `vote_conflict` | 1 of 20 |
+| `recovery-ignores-upgrade` | `recovery` | 12 of 20 |
+| `no-fence` | `shared_permission` | 3 of 24; 0 of 20 until two trains of different epochs were made to contend |
+| `one-recovery-key` | `adoption` | 3 of 20 |
+| `forgotten-stop` | `stop` | 5 of 24; 0 of 20 until stops were aimed beyond a border |
+| `lapsed-area-permits` | `stop` | 2 of 20 |
+| `wait-for-dead-area` | `availability` | 15 of 20, about 3 of them through a mistake in the schedule |
+
+Unsteered traffic on one track rarely reaches the interesting states. The stop bug also appeared only after that steering.
+
+## Speed
+
+Searches had fallen from 36 to about 12 seeds a second, which looked like a regression. Seeds 0 to 39 take 23.0 CPU seconds at `b7aab04`, 22.9 at `a9d97a82` and 21.9 with the upgrade model, in one
+run each on a busy machine. So the cost of such a seed has not risen. An upgrade's seed takes about 6 s, and a network's 3.5 s.
+
+The profile is flat: no function has more than 7%. The recovery check indexed every logged tick, which was 5.4% of the samples of those seeds, and 14% of an upgrade's. It now
+takes only the ticks after the certified batches, and has 1.1% of the former. That gain is within the noise of the total.
