@@ -31,7 +31,8 @@ changes a log record and the header of the state, and converts the state both wa
 | Build | CPU time |
 |---|---|
 | Cargo's default features, and the tests' optimization | 810 s |
-| **The tests' features, so that dependencies are shared, and no optimization** | 126 s |
+| The tests' features, so that dependencies are shared, and no optimization | 126 s, but a replica took 0.6 cores, and a test timed out on a saturated machine |
+| **The same, with `protocol` and `consensus` optimized** | 135 s |
 
 A liar runs inside the harness binary. At an upgrade it executes the other release's harness, so that it keeps lying.
 

@@ -15,10 +15,11 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 PROGRAMS = ["vumara", "vumara-harness"]
-# An example gives the dependencies the features of the tests' build. Small scenarios need no speed.
+# An example gives the dependencies the features of the tests' build. Only ticks need speed.
 TEST_OPTIONS = [
     "--workspace", "--bins", "--example=piped_train", "--config=profile.dev.opt-level=0",
     "--config=profile.dev.debug=false", "--config=profile.dev.incremental=false",
+    *(f"--config=profile.dev.package.vumara-{it}.opt-level=1" for it in ("protocol", "consensus")),
 ]  # fmt: skip
 
 
