@@ -1,0 +1,14 @@
+# The commits behind the figures of 0.4.0
+
+The manual states current figures without commits. These are the builds that it measured.
+
+| Figures | Commit |
+|---|---|
+| [Waits, costs, capacity and overload](../docs/performance.md) | `e3f0f26d` and `376bb6af` |
+| Their rows on notifications, idle replicas and real time | `c6828d06` |
+| [Upgrade and recovery](../docs/performance.md#upgrade-and-recovery) | `65e86031` |
+| [The continental network](../docs/performance.md#networks) | `4c49ec51` |
+| Version 0.3.0, for comparison | `b7aab04` |
+| [The drawn schedule of 420 s](../docs/guarantees.md#results) | `a85d7ad` |
+| [The model tester's 4 runs](../docs/guarantees.md#results) | `17ac75a4` |
+| [The search of 4,000 seeds](../docs/simulation.md#results) | `c49e0402` |
