@@ -22,6 +22,9 @@ A network's history is not checked, no seed has an upgrade and a recovery or a n
 | One liar with 5 replaced keys could send a replica into a release that no peer runs. | Reading | [Fixed](upgrade.md#what-failed-while-building-it) |
 | An upgrade writes the state 3 times in sequence. The 3 traced misses had the national network, liars and 100 ms per write, and took up to 1,102 ms. | Seeds | Open |
 
+After both fixes, 160 seeds with upgrades had 2 deadline misses, and 250 with networks, which have no deadline check, no violation. Two more failed by the simulator's own mistakes. In 4,000,000,121 the `stop` check forbade the
+rear's block in a recovered area, which the specification permits. In 3,000,001,076 the absent replica was one of the only 3 that a dispatcher reached.
+
 ## Seeded defects
 
 They were measured in one build that selects a defect at run time.
@@ -37,7 +40,7 @@ They were measured in one build that selects a defect at run time.
 | `no-fence` | `shared_permission` | 3 of 24; 0 of 20 until two trains of different epochs were made to contend |
 | `one-recovery-key` | `adoption` | 3 of 20 |
 | `forgotten-stop` | `stop` | 5 of 24; 0 of 20 until stops were aimed beyond a border |
-| `lapsed-area-permits` | `stop` | 2 of 20 |
+| `lapsed-area-permits` | `stop` | 3 of 20 |
 | `wait-for-dead-area` | `availability` | 15 of 20, about 3 of them through a mistake in the schedule |
 
 Unsteered traffic on one track rarely reaches the interesting states. The stop bug also appeared only after that steering.
