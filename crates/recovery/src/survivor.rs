@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use vumara_change::{ChangeLog, KeySchedule, PublishedChange, SignedLink};
 use vumara_config::{ClusterConfig, ClusterDirectory, read_published_changes, read_statements};
-use vumara_consensus::LogRecord;
 use vumara_consensus::timing::FIRST_TICK;
+use vumara_consensus::{LogRecord, decode_log_records};
 use vumara_protocol::{
     Certificate, Claim, ReplicaId, SignedStatement, SnapshotImage, Statement, TickStatement,
 };
@@ -41,8 +41,20 @@ pub(super) struct Survivor {
 }
 
 fn decode_records(records: Vec<vumara_storage::LogRecord>) -> impl Iterator<Item = LogRecord> {
-    (records.into_iter())
-        .flat_map(|record| vumara_consensus::decode_log_records(&record.bytes).unwrap_or_default())
+    (records.into_iter()).flat_map(|record| decode_log_records(&record.bytes).unwrap_or_default())
+}
+
+/// Returns `log` if this program can decode all of it. Another release's records may hold the last answers.
+fn check_records(
+    log: Vec<vumara_storage::LogRecord>,
+) -> Result<Vec<vumara_storage::LogRecord>, String> {
+    let find_error = |record: &vumara_storage::LogRecord| decode_log_records(&record.bytes).err();
+    match log.iter().find_map(find_error) {
+        Some(error) => Err(format!(
+            "cannot decode a record of the log, so recover with the release that wrote it: {error}"
+        )),
+        None => Ok(log),
+    }
 }
 
 /// An empty log proves nothing: the replica may have run on a copy of the unused directory.
@@ -92,7 +104,7 @@ impl Survivor {
         let replica_index = (identity.filter(|identity| identity.epoch == cluster.epoch))
             .map(|identity| identity.replica_index);
         let intact_index = replica_index.filter(|_| {
-            (directory.read_intact_log())
+            (directory.read_intact_log().and_then(check_records))
                 .inspect_err(|cause| errors.push(format!("{}: {cause}", path.display())))
                 .is_ok_and(has_every_vote)
         });

@@ -364,3 +364,42 @@ fn a_log_whose_zeroed_end_looks_unwritten_is_not_intact() {
         assert!(!survivor.records.is_empty());
     }
 }
+
+#[test]
+fn a_log_with_a_record_of_another_release_is_not_intact() {
+    let fixture = Fixture::create();
+    let write_log = |index| {
+        let replica = ReplicaId::new(index).unwrap();
+        let identity = get_storage_identity(&fixture.cluster.config, replica);
+        let records = fixture.list_records(1..=4);
+        let path = fixture.write_survivor_as(identity, &format!("log-{index}"), &records, &[]);
+        (path, identity)
+    };
+    let logs = [0, 1, 2].map(write_log);
+    let survivors = logs.each_ref().map(|(path, _)| path);
+    assert_eq!(
+        fixture
+            .recover_from(&survivors, false)
+            .unwrap()
+            .intact_count,
+        3
+    );
+
+    let (path, identity) = &logs[2];
+    let options = LogOptions {
+        segment_bytes: 1536,
+        use_maintenance_thread: false,
+    };
+    let directory = DataDirectory::open(Arc::new(OsFileSystem), path, *identity).unwrap();
+    let LogState::Intact { mut log, .. } = directory.open_log(options).unwrap() else {
+        panic!("the log must be intact");
+    };
+    log.append(0, &[200]);
+    log.sync().unwrap();
+    drop((log, directory));
+    let message = fixture
+        .recover_from(&survivors, false)
+        .unwrap_err()
+        .to_string();
+    assert!(message.contains("the release that wrote it"), "{message}");
+}
