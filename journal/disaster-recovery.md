@@ -63,3 +63,8 @@ Ticks replay only from the end of a period, so the 6 batches after it were dropp
 An interim certificate in one survivor's log had the same effect. A replica logs one that it gets from a peer, and a liar can add one.
 
 The replay now starts at the last period's end before the certified batch, and counts if it derives that batch. Ignoring the audit log whenever 3 logs are intact was rejected: it may hold the only usable snapshot.
+
+## A log of another release
+
+The manual said to recover with the newer program. After an upgrade and back, that one skipped the records of the other log format, lost the last 6 batches, and still called the logs intact.
+It was refused only because the gap was over 32 ticks. A log with a record that the program cannot decode is now `partial`.

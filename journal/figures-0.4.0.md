@@ -10,5 +10,5 @@ The manual states current figures without commits. These are the builds that it 
 | [The continental network](../docs/performance.md#networks) | `4c49ec51` |
 | Version 0.3.0, for comparison | `b7aab04` |
 | [The drawn schedule of 420 s](../docs/guarantees.md#results) | `a85d7ad` |
-| [The model tester's 4 runs](../docs/guarantees.md#results) | `17ac75a4` |
+| [The model tester's 6 runs](../docs/guarantees.md#results) | `5617cbc1` |
 | [The search of 4,000 seeds](../docs/simulation.md#results) | `c49e0402` |
