@@ -97,3 +97,40 @@ Four more model testers read the changes from `01c0a8f` to `3c27f0f`, which they
 | `random_edits_retire_exactly_the_changed_blocks` | **Weaker:** its layouts without an origin now get one, because the fit is removed. |
 | `names_with_invisible_characters_are_refused_unless_stored` | **Weaker:** loading JSON no longer refuses them. New tests require the refusal from `init`, `dev`, `layout check` and `change prepare`. |
 | Two former expected failures, and the tests of recovery and audit | As strict or stricter |
+
+## The changes for 0.4.0
+
+A model that wrote none of them read every removed line of the tests, checkers, oracles and scenarios since `a9d97a82`, the bodies of the new tests, and
+the earlier changes since `b7aab04` that are named below. It ran only the tests that it restored, and no mutants.
+
+| Weaker, and now restored | What was lost |
+|---|---|
+| `change/src/restrictions/tests.rs` | Its code still replays released batches in `vumara-migration`, where no test had its limits or its inheritance. `inheritance_tests.rs` has 16 of the old tests. The other 5 have successors beside it and in `layout/tests/successions.rs`. |
+| `run_overload` | A report had to wait 1 s instead of 1.5 s to show the overload. The processors' overload no longer ran with sensors that ignore receipts. |
+| `load_near_the_capacity_*`, `resumed_replica_abstains_*` | Seed 0, and phases 0 to 3, which include the only slow one |
+| `notification_load` | It allowed 2 observations per notification also without a liar. |
+| `gateway.rs`, `probes.rs` | 7 resends of a request in 2 s, and any limit on the copies of an idle probe |
+| `status` of a network | No test expected `live` after `idle` was added. |
+| `refuse_next_keys`, `a_start_during_an_interrupted_*`, `quick_subset_with_areas_passes` | The refusal of generation 1; the reason why the replica does not start; `MovementInEndedEpoch` |
+
+Weaker, and not restored:
+
+- `resumed_replica_abstains_*` allows 300 ms instead of 200. Phases 0 and 1 take 260 and 204 ms.
+- `seed_with_a_late_report_after_an_outage_*` is no longer an expected failure, but [nothing was fixed](deadline-tail.md#a-late-report-after-an-outage).
+- The old near-capacity workload, which ignores receipts, is still an expected failure.
+- `gateway.rs` allows 2 copies a second of an ignored report instead of 0.6, as receipts intend. Its short stall lasts 200 ms, because with 320 ms its precondition fails: the stalled replica gets inputs.
+- `catch_up` waits a checkpoint interval and 1 s, up to 9 s instead of 3 s, if a replica has diverged. That replica needs it, but the others get it too.
+- The crossing tests have a timeout for each move instead of the whole run.
+- No quick seed has the effect `MissingProgram`. `cli/tests/upgrade.rs` covers it on processes.
+
+| As strict, or the old expectation is wrong now | Why |
+|---|---|
+| Stop orders of `authority-tables`, the restart in `dev.rs`, three dashboard tests | The same or stricter assertions |
+| The bytes of snapshots of versions 1 and 2 | The test moved unchanged to `vumara-migration`, and `encoding_is_stable` keeps its root. |
+| Opens with a later generation, in execution, both checkers and `recovery_loses_key_generations.py` | The protocol now admits them. Skipped generations and the last one are refused. |
+| `grant_that_a_disaster_recovery_loses_*`, `test_command_from_before_a_recovery_*` | `kept_grant_that_the_genesis_lacks_*` and `test_running_client_follows_two_recoveries_*` |
+| Installation of recovered keys | A replaced or foreign master secret is renewed instead of refused, and the test requires that it is not installed. |
+| 5 listings of a request, the load's interval, 13 repetitions and 13 occupations, fences of added blocks | Exact or equal counts for the new rules |
+| The area oracle's stops | It exempts only blocks behind the front, as the protocol does. |
+
+No new test is unable to fail, but two pass without checking: `found_routes_cross_the_borders_of_cologne` without its layout file, and `root_leaves_files_*` unless it runs as root.

@@ -156,6 +156,11 @@ def invent_rotation(history: HistoryBuilder, is_faulty: bool) -> None:
 
 
 def refuse_next_keys(history: HistoryBuilder, is_faulty: bool) -> None:
+    history.switch_keys(3, 1 if is_faulty else 2**16 - 1)
+    history.open_session(3, outcome="keys_revoked", session=0)
+
+
+def refuse_later_keys(history: HistoryBuilder, is_faulty: bool) -> None:
     history.switch_keys(3, 2 if is_faulty else 2**16 - 1)
     history.open_session(3, outcome="keys_revoked", session=0)
 
@@ -238,6 +243,7 @@ def remove_train_within_raised_lifetime(history: HistoryBuilder, is_faulty: bool
         ("freshness", share_time_of_request_without_outage),
         ("justification", invent_rotation),
         ("justification", refuse_next_keys),
+        ("justification", refuse_later_keys),
         ("durability", skip_generation),
         ("durability", serve_rotated_keys),
         ("durability", serve_revoked_keys),

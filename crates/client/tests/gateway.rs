@@ -164,6 +164,19 @@ fn backlogged_cluster_gets_no_report_twice_but_requests_are_resent() {
 }
 
 #[test]
+fn lost_request_is_resent_7_times_in_2_s_beside_lost_reports() {
+    for sensor_count in [100, 5000] {
+        let (mut mock, sensors) = start_gateway(sensor_count);
+        let train = mock.add_train(0);
+        report_all(&mut mock, &sensors, SensorState::Clear);
+        mock.request_path(train, &[0]);
+        let received = collect_inputs(&mut mock, 2_000).into_iter();
+        let request_count = (received.filter(|it| it.header.kind == InputKind::Request)).count();
+        assert!(request_count >= 7, "request_count={request_count}");
+    }
+}
+
+#[test]
 fn lost_reports_are_resent_at_once_although_2_liars_state_a_backlog() {
     for sensor_count in [20, 2_000] {
         let (mut mock, sensors) = start_gateway(sensor_count);

@@ -205,6 +205,9 @@ fn start_idle_train(duration_ms: u64) -> (MockCluster, TrainHandle, Vec<Input>) 
     mock.inputs[6].clear();
     mock.run_for(duration_ms * MS);
     let mut probes = list_probes(&mock);
+    // The receipts show each copy as lost after their margin of 200 ms.
+    let (copy_count, max_copy_count) = (probes.len() as u64, 1 + (duration_ms - 3_000) / 200);
+    assert!(copy_count <= max_copy_count, "copy_count={copy_count}");
     probes.dedup();
     assert_eq!(probes.len() as u64, duration_ms / 3_000);
     (mock, train, probes)
@@ -263,6 +266,7 @@ fn idle_probe_is_resent_on_a_new_connection_until_it_is_answered() {
         mock.inputs[6].clear();
         reset_last_connection(&mut mock);
         let mut copies = list_probes(&mock);
+        assert!(copies.len() <= 6, "copy_count={}", copies.len());
         copies.dedup();
         assert_eq!(copies, expected);
         send_probe_height(&mut mock, &probes[0], &[0, 1, 2], 500);

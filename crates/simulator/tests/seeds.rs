@@ -34,7 +34,7 @@ fn quick_subset_with_areas_passes() {
     let summary = run_campaign(FIRST_AREA_SEED..FIRST_AREA_SEED + 6, 2, |_| {});
     assert_eq!(summary.failed_seeds, [0u64; 0]);
     let uncovered = summary.list_uncovered_effects();
-    assert!(!AREA_EFFECTS[..5].iter().any(|it| uncovered.contains(it)));
+    assert!(!AREA_EFFECTS.iter().any(|it| uncovered.contains(it)));
 }
 
 #[test]

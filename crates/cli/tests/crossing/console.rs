@@ -325,3 +325,12 @@ fn guest_that_a_change_added_is_known_as_one() {
     let stop = west.run_json("stop-all", 0, "applied applied applied");
     assert_eq!(stop["areas"][2]["role"], "guest");
 }
+
+#[test]
+fn status_shows_areas_whose_sensors_report_as_live() {
+    let network = RunningNetwork::start(&create_line(&[0, 0, 0, 0, 1, 1, 1, 1]), 1);
+    wait_until("both areas are live", || {
+        let text = run_command(&network, "status --cluster=.");
+        text.contains("area-0  live") && text.contains("area-1  live")
+    });
+}

@@ -161,4 +161,6 @@ pub fn transform_restrictions(
 }
 
 #[cfg(test)]
+mod inheritance_tests;
+#[cfg(test)]
 mod tests;

@@ -354,6 +354,7 @@ fn a_start_during_an_interrupted_installation_does_not_prevent_its_repetition() 
     fs::write(machine.join("data/before-epoch-1"), "").unwrap();
     fixture.install_output(0, 0).unwrap_err();
     fs::remove_file(machine.join("data/before-epoch-1")).unwrap();
+    assert!(machine.join("stopped-replica-0-epoch-0").exists());
     start_replica(&machine);
     let identity = Salvage::open(&machine.join("data")).unwrap().identity;
     assert_eq!(identity.unwrap().epoch, 0);

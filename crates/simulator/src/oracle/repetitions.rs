@@ -134,7 +134,8 @@ impl World {
         let (observation_count, notification_count) =
             (record.observation_count, record.notifications.len());
         // Liars can let a lower height count first, for which the observation is too old.
-        if observation_count > 2 * notification_count {
+        let factor = if self.config.faulty.is_empty() { 1 } else { 2 };
+        if observation_count > factor * notification_count {
             let message = format!(
                 "{sensor:?} has observation_count={observation_count} requested, and correct \
                  replicas have sent notification_count={notification_count}"

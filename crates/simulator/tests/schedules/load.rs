@@ -71,7 +71,7 @@ fn overload_cluster(mut cluster: Cluster, reports_per_s: u64, recovery_ms: u64) 
         "the deadline is missed during the overload: {waits:?}"
     );
     assert!(
-        waits.report_us > SECOND,
+        waits.report_us > 1_500 * MILLISECOND,
         "the load is no overload: {waits:?}"
     );
     cluster.run_for_ms(1_000);
@@ -90,6 +90,16 @@ fn requests_keep_the_deadline_while_the_processors_are_overloaded() {
         3_000,
     )
     .finish_within(1_000);
+}
+
+#[test]
+fn requests_keep_the_deadline_while_sensors_that_ignore_receipts_overload_the_processors() {
+    let config = Config {
+        processor_percent: 1_200,
+        load_resend_timeout_us: Some(250 * MILLISECOND),
+        ..create_national_config(100_000)
+    };
+    run_overload(config, 300_000, 3_000).finish_within(1_000);
 }
 
 /// The sensors ignore receipts, so the replicas alone must shed the excess.
@@ -186,7 +196,7 @@ fn check_recovery_near_capacity(
 /// See `journal/bugs/bug-overload-persists-near-capacity.md`.
 #[test]
 fn load_near_the_capacity_keeps_the_deadline_after_an_overload() {
-    for seed in 1..6 {
+    for seed in 0..6 {
         check_recovery_near_capacity(seed, 2, 4_000, None);
     }
 }

@@ -143,7 +143,7 @@ fn silent_coordinator_costs_one_timeout_and_no_ballot() {
 /// E is needed, and its log reserves ticks that it must abstain from. X and Y look healthy.
 #[test]
 fn resumed_replica_abstains_from_few_ticks_beyond_its_stop() {
-    for phase_index in 4..8 {
+    for phase_index in 0..8 {
         let mut cluster = Cluster::start_scripted(create_site_config(50, &[X, Y]));
         cluster.silence_faulty_replicas();
         cluster.run_for_ms(1_000 + 97 * phase_index);
