@@ -6,7 +6,7 @@ The manual states current figures without commits. These are the builds that it 
 |---|---|
 | [Waits, costs, capacity and overload](../docs/performance.md) | `e3f0f26d` and `376bb6af` |
 | Their rows on notifications, idle replicas and real time | `c6828d06` |
-| [Upgrade and recovery](../docs/performance.md#upgrade-and-recovery) | `65e86031` |
+| [Upgrade and recovery](../docs/performance.md#upgrade-and-recovery) | The upgrade: `c40cd502` with the notification after the last batch. The recovery: `65e86031`. |
 | [The continental network](../docs/performance.md#networks) | `4c49ec51` |
 | Version 0.3.0, for comparison | `b7aab04` |
 | [The drawn schedule of 420 s](../docs/guarantees.md#results) | `a85d7ad` |

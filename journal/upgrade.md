@@ -46,8 +46,8 @@ replaced binary win over the record. A review before any code found these proble
 
 - Counting a train's new connection as that replica's notification, so that 3 reconnections repeat its request and renew its watch. Two liars and one reconnection
   then cause a repetition, and the simulator's check that only a correct replica's notification causes one failed in 4 schedules. It was dropped unmeasured.
-- Notifying every train after the last batch (`experiments/notify-at-upgrade.patch`), so that its repetition reaches the next release. Its only run was on a machine with a load
-  average of 267: the longest stop took 1.2 s, but the longest request 1.6 s. That does not show whether 4,000 more requests cost the deadline, so it is not applied.
+- A first run of notifying every train after the last batch, at a load average of 267, seemed to cost the deadline (1.6 s). It was the machine: on a quiet one, in 3 alternating runs, the
+  longest stop fell from 1,395, 1,077 and 1,391 ms to 638, 695 and 567 ms, and the longest handover from about 2.0 s to 774, 917 and 807 ms. The longest wait went from 690, 714 and 656 ms to 685, 795 and 697 ms. It is applied.
 
 ## Measurements
 

@@ -79,6 +79,12 @@ impl Executor {
         };
         self.output.checkpoint_jobs.extend(checkpoint_job);
         self.follow_state();
+        // Watches end with this process. The repetitions reach the next release, which so gets new ones.
+        if self.upgrade_tick == Some(executed.batch.view)
+            && let Some(watcher) = self.state.as_mut().and_then(StateMachine::watcher_mut)
+        {
+            watcher.outdate_all_trains();
+        }
         self.unanswered_batch = Some(executed);
     }
 

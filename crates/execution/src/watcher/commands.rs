@@ -134,7 +134,7 @@ impl Watcher {
         }
     }
 
-    fn outdate_all_trains(&mut self) {
+    pub(crate) fn outdate_all_trains(&mut self) {
         for train in (0..self.watches.trains.len() as u32).map(TrainId) {
             self.watches.outdate_train(train, Priority::Command);
         }

@@ -125,7 +125,7 @@ impl Gateway {
     }
 }
 
-fn connect_subscribed(replica: &mut Replica) -> Link {
+pub fn connect_subscribed(replica: &mut Replica) -> Link {
     let (link, mut frame) = (replica.connect(), Vec::new());
     Subscription::NOTIFICATIONS.write_frame(&mut frame);
     replica.send_bytes(link, &frame).unwrap();

@@ -1,9 +1,12 @@
 //! The change that names another release.
 
 use crate::driver::*;
+use crate::inputs::{TRAINS, create_move};
+use crate::notifications::connect_subscribed;
 use crate::reconfiguration::Fixture;
 use vumara_change::{Amendment, Change, ChangeRefusal, ClusterReply, UpgradeChange};
 use vumara_consensus::ExecutionEvent;
+use vumara_protocol::frame::ReplicaFrame;
 use vumara_protocol::{
     Digest, KEY_ACTIVATION_TICKS, PERIOD_TICKS, Release, ReplicaId, ScheduledUpgrade,
     TrialStatement,
@@ -96,4 +99,30 @@ fn an_upgrade_needs_5_statements_for_its_program_and_configuration_and_changes_n
     let mut restored = Replica::start();
     restored.restore_image(fixture.replica.take_snapshot());
     assert_eq!(find_scheduled(&restored), Some(scheduled));
+}
+
+#[test]
+fn the_last_batch_notifies_a_train_whose_answer_is_unchanged() {
+    let mut fixture = Fixture::start(get_tables());
+    let change = prepare_upgrade(&fixture, create_release("9.0.0"), 0, &[0, 1, 2, 3, 4]);
+    fixture.confirm_change(&change);
+    let last_tick = find_scheduled(&fixture.replica).unwrap().last_tick;
+    let request = create_move(TRAINS[0], fixture.take_sequence(TRAINS[0]), &[0]);
+    let replica = &mut fixture.replica;
+    let link = connect_subscribed(replica);
+    replica.send_input(link, &request);
+    replica.execute_batch([request]);
+    let mut notified_ticks = Vec::new();
+    while replica.last_batch.view < last_tick {
+        replica.execute_batch([]);
+        replica.poll_executor();
+        let bytes = replica.read_bytes(link);
+        let mut remainder = &bytes[..];
+        while let Some(frame) = ReplicaFrame::parse(&mut remainder).unwrap() {
+            if let ReplicaFrame::Notification(_) = frame {
+                notified_ticks.push(replica.last_batch.view);
+            }
+        }
+    }
+    assert_eq!(notified_ticks, [last_tick]);
 }
