@@ -6,7 +6,7 @@ use vumara_protocol::{ClusterId, DecodeError, ReplicaId, StatementError};
 pub type Micros = u64;
 
 /// The open connections of one group to one replica differ in `attempt` modulo this.
-pub(crate) const SLOTS_PER_LINK: u32 = 8;
+pub(crate) const SLOTS_PER_CHANNEL: u32 = 8;
 
 /// A set of 7 connections that devices share. Groups are numbered from 0 in the order of creation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -26,9 +26,9 @@ pub struct ConnectionId {
 impl ConnectionId {
     /// A dense index that a connection shares with no other open one.
     pub const fn slot_index(self) -> usize {
-        let link_index =
+        let channel_index =
             self.group.0 as usize * vumara_protocol::REPLICA_COUNT + self.replica.index();
-        SLOTS_PER_LINK as usize * link_index + (self.attempt % SLOTS_PER_LINK) as usize
+        SLOTS_PER_CHANNEL as usize * channel_index + (self.attempt % SLOTS_PER_CHANNEL) as usize
     }
 }
 

@@ -8,13 +8,13 @@
 mod blocking;
 mod client;
 mod command_date;
+mod connections;
 mod console;
 mod device_table;
 mod endpoint;
 mod event;
 mod heights;
 mod link_store;
-mod links;
 mod monitor;
 mod network;
 mod permission;

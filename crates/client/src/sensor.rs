@@ -356,7 +356,7 @@ impl Sensor {
                     certified == result,
                     (certified.height, certified.batch_time_ms),
                 );
-                let monitor = &mut outbox.links.monitor;
+                let monitor = &mut outbox.connections.monitor;
                 monitor.record_late_vote(replica, is_matching, batch, &mut outbox.events);
             } else if !self.session.probes.is_empty() {
                 self.handle_probe_answer(
@@ -404,7 +404,7 @@ impl Sensor {
             outcome,
             session,
         } = result;
-        let monitor = &mut outbox.links.monitor;
+        let monitor = &mut outbox.connections.monitor;
         monitor.record_votes(
             verdict.matching,
             verdict.outvoted,

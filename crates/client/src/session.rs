@@ -11,8 +11,8 @@ use vumara_protocol::{
     DeviceKeys, Input, InputHeader, InputKind, MATCH_QUORUM, Outcome, ReplicaId, ReplicaMask,
 };
 
+use crate::connections::{Connections, SessionKeys};
 use crate::heights::CertifiedHeights;
-use crate::links::{Links, SessionKeys};
 use crate::resends::{Priority, ResendQueues};
 use crate::stated_layout::StatedLayout;
 use crate::timing::RESEND_TIMEOUT_US;
@@ -59,7 +59,7 @@ enum NumberSource {
 
 /// The parts of a client that every device writes to.
 pub(crate) struct Outbox {
-    pub(crate) links: Links,
+    pub(crate) connections: Connections,
     pub(crate) events: VecDeque<Event>,
     pub(crate) resends: ResendQueues,
     pub(crate) nonces: ChaCha20Rng,
@@ -318,7 +318,7 @@ impl<T: Tally> Session<T> {
         self.is_resent = false;
         self.schedule_resend(now, priority, outbox);
         if self.spend_report_credit(now, priority, outbox) {
-            (outbox.links).send_input(now, self.group, ReplicaMask::ALL, &input, &self.keys);
+            (outbox.connections).send_input(now, self.group, ReplicaMask::ALL, &input, &self.keys);
         }
         self.outstanding.push(Outstanding {
             tally: T::from(&input),
@@ -366,12 +366,12 @@ impl<T: Tally> Session<T> {
         if priority == Priority::Urgent || self.sequence == 1 {
             return true;
         }
-        let share = outbox.links.get_report_share(now, self.group);
+        let share = outbox.connections.get_report_share(now, self.group);
         let credit = u16::from(self.report_credit) + u16::from(share);
         self.report_credit = (credit % 255) as u8;
         if credit < 255 {
             self.last_sent_us = now + 1_000 * outbox.parameters.report_interval_ms;
-            outbox.links.refresh_report_share(now, self.group);
+            outbox.connections.refresh_report_share(now, self.group);
         }
         credit >= 255
     }
@@ -399,7 +399,7 @@ impl<T: Tally> Session<T> {
         outbox: &mut Outbox,
     ) {
         if let Some(input) = self.find_newest_input(priority) {
-            (outbox.links).send_input(now, self.group, replicas, input, &self.keys);
+            (outbox.connections).send_input(now, self.group, replicas, input, &self.keys);
         }
     }
 
@@ -427,7 +427,7 @@ impl<T: Tally> Session<T> {
         };
         (self.is_resent, self.last_sent_us) = (true, now + pause_us);
         if self.spend_report_credit(now, priority, outbox) {
-            let replicas = outbox.links.find_drained_replicas(self.group);
+            let replicas = outbox.connections.find_drained_replicas(self.group);
             self.resend_input(now, (replicas, priority), outbox);
         }
     }
@@ -476,7 +476,7 @@ impl<T: Tally> Session<T> {
             ..self.create_header(InputKind::Open, 0, outbox.nonces.next_u64())
         };
         let input = Input::new(header, outbox.layout.get_tag(self.handle));
-        (outbox.links).send_input(now, self.group, ReplicaMask::ALL, &input, &self.keys);
+        (outbox.connections).send_input(now, self.group, ReplicaMask::ALL, &input, &self.keys);
         self.probes.reserve_exact(1);
         self.probes.push(Outstanding {
             tally: T::from(&input),

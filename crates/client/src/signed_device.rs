@@ -380,7 +380,7 @@ impl SignedDevice {
             } = &self.certified;
             if *input_digest == frame.input_digest {
                 let is_matching = frame.has_answer(encoding);
-                let monitor = &mut outbox.links.monitor;
+                let monitor = &mut outbox.connections.monitor;
                 monitor.record_late_vote(replica, is_matching, *batch, &mut outbox.events);
             }
             return self.handle_probe_answer(now, (replica, frame), checker, outbox);
@@ -445,7 +445,7 @@ impl SignedDevice {
             is_superseded,
         });
         self.apply_later_occupations(outbox);
-        let monitor = &mut outbox.links.monitor;
+        let monitor = &mut outbox.connections.monitor;
         monitor.record_votes(
             verdict.matching,
             verdict.outvoted,

@@ -58,7 +58,7 @@ impl FinalityVotes {
         certified_tick: u64,
         find_voters: impl Fn(&Statement) -> ReplicaMask,
     ) -> Option<Certificate> {
-        let votes = (self.votes.iter().flatten()).filter(|it| it.statement.view() > certified_tick);
+        let votes = (self.votes.iter().flatten()).filter(|it| it.statement.tick() > certified_tick);
         let collect_certificate = |statement: Statement| {
             let equal = votes.clone().filter(|vote| vote.statement == statement);
             equal.clone().nth(AGREEMENT_QUORUM - 1)?;
@@ -74,6 +74,6 @@ impl FinalityVotes {
         };
         (votes.clone())
             .filter_map(|vote| collect_certificate(vote.statement))
-            .min_by_key(|certificate| certificate.statement.view())
+            .min_by_key(|certificate| certificate.statement.tick())
     }
 }

@@ -35,7 +35,7 @@ pub struct StartState {
 
 /// What the write-ahead log can vouch for. The last such record replaces all earlier ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Reservation {
+pub struct HorizonRecord {
     /// The replica has signed nothing above this tick.
     pub horizon_tick: u64,
     /// The log may lack its votes up to this tick, so it never signs there.
@@ -60,8 +60,8 @@ pub enum LogRecord {
     /// The votes that made a checkpoint stable. With them, disaster recovery can trust the
     /// snapshot of a single survivor. A replica does not read them.
     CheckpointVotes(Vec<CheckpointVote>),
-    /// See [`Reservation`].
-    Reservation(Reservation),
+    /// See [`HorizonRecord`].
+    Horizon(HorizonRecord),
     /// Verified statements about one tick, which include every vote of this replica.
     Statements(Vec<Arc<TickStatement>>),
     /// A notarized set.
@@ -73,14 +73,14 @@ pub enum LogRecord {
 impl LogRecord {
     /// Returns whether a log with this record continues after the epoch's first batch.
     pub fn follows_first_period(&self) -> bool {
-        matches!(self, Self::Reservation(reservation) if reservation.base.view >= FIRST_TICK)
+        matches!(self, Self::Horizon(horizon_record) if horizon_record.base.view >= FIRST_TICK)
     }
 
     /// Returns the first record of a log that replaces a missing or corrupt one.
     pub fn create_history_lost() -> Self {
-        Self::Reservation(Reservation {
+        Self::Horizon(HorizonRecord {
             is_history_lost: true,
-            ..Reservation::default()
+            ..HorizonRecord::default()
         })
     }
 }

@@ -10,7 +10,6 @@ mod elapsed_clock;
 mod finality;
 mod first_batch_budget;
 mod flow;
-mod history;
 mod interface;
 mod ledger;
 mod lister;
@@ -21,11 +20,12 @@ pub mod message;
 mod node;
 mod outbox;
 mod pace;
+pub mod participation;
 mod peers;
+mod pipeline;
 mod pool;
 mod relay;
 mod replay;
-pub mod reservation;
 mod saturation;
 mod set_sizes;
 mod settings;
@@ -40,12 +40,12 @@ pub mod timing;
 mod token_bucket;
 
 pub use flow::FlowStatus;
-pub use history::{MAX_IMAGE_COUNT, transfer};
 pub use interface::{
-    Action, ExecutionCommand, ExecutionEvent, LogRecord, RelayCommand, Reservation, StartState,
+    Action, ExecutionCommand, ExecutionEvent, HorizonRecord, LogRecord, RelayCommand, StartState,
 };
 pub use log_codec::{decode_log_records, encode_log_records};
 pub use node::{Node, UpgradeExport, UpgradeStart};
+pub use pipeline::{MAX_IMAGE_COUNT, transfer};
 pub use replay::{BatchChain, ConflictingHistories, Evidence, MissingHistory, replay_ticks};
 pub use settings::{Limits, MAX_SET_INPUTS, Settings};
 pub use status::{NodeStatus, PeerStatus, Phase};

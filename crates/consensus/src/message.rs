@@ -3,7 +3,7 @@
 use crate::Micros;
 pub use crate::clocks::AgingHeights;
 use crate::live_votes::VoteId;
-use crate::reservation::RecentStatements;
+use crate::participation::RecentStatements;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
 use std::sync::Arc;

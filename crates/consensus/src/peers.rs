@@ -14,7 +14,7 @@
 
 use crate::clocks::WallClock;
 use crate::message::Heartbeat;
-use crate::reservation::RecentStatements;
+use crate::participation::RecentStatements;
 use crate::timing::{
     HEARTBEAT_INTERVAL, IGNORE_DURATION, MAX_HOP_BOUND, ROUND_TRIP_SAMPLE_COUNT, SILENCE_TIMEOUT,
 };

@@ -149,12 +149,12 @@ impl Benchmark {
         let mut inputs = received.inputs.to_vec();
         inputs.sort_by(Input::compare_for_voting);
         let inputs = EncodedInputs::encode(&inputs);
-        let view = self.last_batch.view + 1;
+        let tick = self.last_batch.view + 1;
         // Logical time takes one step per second.
         let aged_height =
             self.last_batch.height * u64::from(time_ms % 1000 < self.batch_interval_ms);
         let batch =
-            Batch::with_aged_height(self.last_batch, view, time_ms, aged_height, vec![], inputs);
+            Batch::with_aged_height(self.last_batch, tick, time_ms, aged_height, vec![], inputs);
         let batch = Arc::new(batch);
         self.last_batch = batch.id();
 

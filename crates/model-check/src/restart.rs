@@ -9,9 +9,9 @@ use std::mem::replace;
 use std::sync::Arc;
 
 use stateright::{Model, Property};
-use vumara_consensus::reservation::{FAULTY_TICKS_AFTER_LIE, Participation, RecentStatements};
+use vumara_consensus::participation::{FAULTY_TICKS_AFTER_LIE, Participation, RecentStatements};
 use vumara_consensus::timing::{FIRST_TICK, MAX_OPEN_TICKS};
-use vumara_consensus::{Reservation, Role};
+use vumara_consensus::{HorizonRecord, Role};
 use vumara_protocol::{
     AGREEMENT_QUORUM, Claim, REPLICA_COUNT, ReplicaId, ReplicaMask, Signature, TickStatement,
 };
@@ -76,7 +76,7 @@ pub struct RestartModel {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Disk {
-    record: Reservation,
+    record: HorizonRecord,
     votes: TickMask,
 }
 
@@ -87,7 +87,7 @@ struct Process {
     /// The highest tick that an earlier process applied. Only later ones can contain the nonce.
     stale_tick: u8,
     has_answers: bool,
-    unsynced_record: Option<Reservation>,
+    unsynced_record: Option<HorizonRecord>,
     echoes: TickMask,
 }
 
@@ -289,7 +289,7 @@ impl Model for RestartModel {
             if role == Role::Participant && process.echoes >> tick & 1 == 0 {
                 actions.push(Action::Echo(tick));
             }
-            if role != Role::Observer && state.disk.votes >> tick & 1 == 0 {
+            if role != Role::Passive && state.disk.votes >> tick & 1 == 0 {
                 actions.push(Action::Vote(tick));
             }
         }
@@ -362,7 +362,7 @@ impl Model for RestartModel {
             Property::sometimes(
                 "a replica rejoins by its nonce",
                 |model: &Self, state: &State| {
-                    state.process.echoes != 0 && model.get_role(state, 1) == Role::Observer
+                    state.process.echoes != 0 && model.get_role(state, 1) == Role::Passive
                 },
             ),
         ];
@@ -377,7 +377,7 @@ impl Model for RestartModel {
                 "a liar may vote where its log lacks a vote",
                 |model: &Self, state: &State| {
                     list_ticks(state.votes & !state.disk.votes)
-                        .any(|tick| model.get_role(state, tick) != Role::Observer)
+                        .any(|tick| model.get_role(state, tick) != Role::Passive)
                 },
             ));
         }

@@ -81,7 +81,7 @@ pub struct BatchHeader {
     /// See [`Batch::parent`].
     pub parent: BatchId,
     /// See [`BatchId::view`].
-    pub view: u64,
+    pub tick: u64,
     /// See [`BatchId::time_ms`].
     pub time_ms: u64,
     /// The batch omits the fields that this version lacks.
@@ -107,21 +107,21 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// Creates the child of `parent` at tick `view`, without an aged height.
+    /// Creates the child of `parent` at `tick`, without an aged height.
     pub fn new(
         parent: BatchId,
-        view: u64,
+        tick: u64,
         time_ms: u64,
         restart_nonces: Vec<u64>,
         inputs: EncodedInputs,
     ) -> Self {
-        Self::with_aged_height(parent, view, time_ms, 0, restart_nonces, inputs)
+        Self::with_aged_height(parent, tick, time_ms, 0, restart_nonces, inputs)
     }
 
-    /// Creates the child of `parent` at tick `view`. See [`Self::aged_height`].
+    /// Creates the child of `parent` at `tick`. See [`Self::aged_height`].
     pub fn with_aged_height(
         parent: BatchId,
-        view: u64,
+        tick: u64,
         time_ms: u64,
         aged_height: u64,
         restart_nonces: Vec<u64>,
@@ -129,7 +129,7 @@ impl Batch {
     ) -> Self {
         Self {
             id: BatchId {
-                view,
+                view: tick,
                 time_ms,
                 ..BatchId::default()
             },
@@ -147,7 +147,7 @@ impl Batch {
     pub fn from_header(header: BatchHeader, inputs: EncodedInputs) -> Self {
         Self {
             id: BatchId {
-                view: header.view,
+                view: header.tick,
                 time_ms: header.time_ms,
                 ..BatchId::default()
             },
@@ -295,12 +295,12 @@ impl BorshSerialize for Batch {
 
 impl BorshDeserialize for Batch {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (parent, view, time_ms, nonce_count): (BatchId, u64, u64, u32) =
+        let (parent, tick, time_ms, nonce_count): (BatchId, u64, u64, u32) =
             BorshDeserialize::deserialize_reader(reader)?;
         let version = BatchVersion::from_bits(nonce_count & VERSION_BITS)?;
         let batch = Self {
             id: BatchId {
-                view,
+                view: tick,
                 time_ms,
                 ..BatchId::default()
             },

@@ -34,10 +34,10 @@ pub enum Statement {
 
 impl Statement {
     /// The tick that the statement is about.
-    pub const fn view(&self) -> u64 {
+    pub const fn tick(&self) -> u64 {
         match self {
             Self::Notarize(batch) | Self::Finalize(batch) => batch.view,
-            Self::Nullify(view) => *view,
+            Self::Nullify(tick) => *tick,
         }
     }
 }
@@ -78,7 +78,7 @@ impl Vote {
     pub fn is_valid(&self, cluster: &Cluster) -> bool {
         cluster.verify_signature(
             SignatureDomain::Vote,
-            self.statement.view(),
+            self.statement.tick(),
             &self.statement,
             self.signer,
             &self.signature,
@@ -102,7 +102,7 @@ impl Certificate {
     pub fn verify(&self, cluster: &Cluster) -> Result<(), CertificateError> {
         cluster.verify_certificate(
             SignatureDomain::Vote,
-            self.statement.view(),
+            self.statement.tick(),
             &self.statement,
             &self.signatures,
             AGREEMENT_QUORUM,

@@ -92,7 +92,7 @@ mod tests {
     #[test]
     fn the_later_history_wins_unless_they_conflict() {
         let create_child =
-            |parent, view| Arc::new(Batch::new(parent, view, 0, Vec::new(), Default::default()));
+            |parent, tick| Arc::new(Batch::new(parent, tick, 0, Vec::new(), Default::default()));
         let root = BatchId::default();
         let recorded = create_child(root, 2);
         let end = recorded.id();
@@ -106,10 +106,10 @@ mod tests {
             later_links: Vec::new(),
             highest_epoch: 0,
         };
-        let choose_tip = |base, view| {
+        let choose_tip = |base, tick| {
             let chain = BatchChain {
                 base,
-                batches: vec![create_child(base, view)],
+                batches: vec![create_child(base, tick)],
             };
             choose_chain(Some(chain), &tail)
                 .ok()

@@ -68,7 +68,7 @@ fn list_final_batches<'a>(
             }
         }
     }
-    // Identifiers sort by view, so a genuine parent precedes its children.
+    // Identifiers sort by tick, so a genuine parent precedes its children.
     for (batch, parent) in parents.into_iter().rev() {
         if let Some(&survivor) = sources.get(&batch) {
             sources.entry(parent).or_insert(survivor);

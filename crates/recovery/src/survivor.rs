@@ -60,7 +60,7 @@ fn check_records(
 /// An empty log proves nothing: the replica may have run on a copy of the unused directory.
 fn has_every_vote(log: Vec<vumara_storage::LogRecord>) -> bool {
     let is_history_lost = |record| match record {
-        LogRecord::Reservation(reservation) => reservation.is_history_lost,
+        LogRecord::Horizon(horizon_record) => horizon_record.is_history_lost,
         LogRecord::Version1Horizon(_, is_history_lost) => is_history_lost,
         _ => false,
     };
@@ -148,9 +148,9 @@ impl Survivor {
     fn iter_final_ticks(&self) -> impl Iterator<Item = u64> {
         let logged = self.records.iter().filter_map(|record| match record {
             LogRecord::Batch(batch) => Some(batch.id().view),
-            LogRecord::Certificate(certificate) => Some(certificate.statement.view()),
+            LogRecord::Certificate(certificate) => Some(certificate.statement.tick()),
             LogRecord::CheckpointVotes(votes) => Some(votes.first()?.checkpoint.batch.view),
-            LogRecord::Reservation(reservation) => Some(reservation.base.view),
+            LogRecord::Horizon(horizon_record) => Some(horizon_record.base.view),
             _ => None,
         });
         logged.chain(self.snapshots.iter().map(|it| it.checkpoint.batch.view))
@@ -174,7 +174,7 @@ impl Survivor {
             ));
         }
         let floors = self.records.iter().filter_map(|record| match record {
-            LogRecord::Reservation(reservation) => Some(reservation.floor_tick),
+            LogRecord::Horizon(horizon_record) => Some(horizon_record.floor_tick),
             _ => None,
         });
         let floor_tick = floors.max().unwrap_or(0);
@@ -184,7 +184,7 @@ impl Survivor {
             ));
         }
         let horizons = self.records.iter().filter_map(|record| match record {
-            LogRecord::Reservation(reservation) => Some(reservation.horizon_tick),
+            LogRecord::Horizon(horizon_record) => Some(horizon_record.horizon_tick),
             _ => None,
         });
         // A directory of version 1 has no horizon.
@@ -208,7 +208,7 @@ impl Survivor {
             })?;
         Some(format!(
             "replica={replica} has finalized tick={}, but its log there ends at last_tick={last_tick}",
-            finalization.statement.view()
+            finalization.statement.tick()
         ))
     }
 

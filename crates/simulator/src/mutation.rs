@@ -8,7 +8,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use std::sync::Arc;
 use vumara_consensus::MAX_SET_INPUTS;
 use vumara_consensus::message::{Heartbeat, InputSet, Message, Request, Response, SetVersion};
-use vumara_consensus::reservation::RecentStatements;
+use vumara_consensus::participation::RecentStatements;
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{
     AGREEMENT_QUORUM, Batch, BatchId, Certificate, CheckpointVote, Claim, DeviceId, Digest,

@@ -27,7 +27,7 @@ impl Client {
     ) -> Ticket {
         self.height_probed_us = now;
         if self.cluster.recovery_keys.is_some() {
-            self.outbox.links.start_epoch_checks(now);
+            self.outbox.connections.start_epoch_checks(now);
         }
         let train = &mut self.trains[train.0 as usize];
         train.is_in_network = true;
@@ -48,7 +48,7 @@ impl Client {
 
     /// Closes the connections of `group`, whose devices keep their sessions, until [`Self::resume_group`].
     pub(crate) fn suspend_group(&mut self, group: GroupId) {
-        self.outbox.links.suspend_group(group);
+        self.outbox.connections.suspend_group(group);
         for &device in &self.group_members[group.0 as usize] {
             with_session!(self, device, probes.clear());
         }
@@ -56,7 +56,7 @@ impl Client {
 
     /// Also obtains a reference height at once, unless the client has a recent one.
     pub(crate) fn resume_group(&mut self, group: GroupId) {
-        self.outbox.links.resume_group(group);
+        self.outbox.connections.resume_group(group);
         self.height_probed_us = 0;
     }
 }

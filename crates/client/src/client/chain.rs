@@ -46,9 +46,9 @@ impl Client {
     ) -> Result<(), ConnectionError> {
         let next_number = self.cluster.configuration_number + 1;
         if frame.number > next_number {
-            let links = &mut self.outbox.links;
-            links.record_announcement(connection, frame.number);
-            links.request_links(now, connection, next_number);
+            let connections = &mut self.outbox.connections;
+            connections.record_announcement(connection, frame.number);
+            connections.request_links(now, connection, next_number);
         } else if frame.number == next_number {
             let signed_link =
                 SignedLink::decode(frame.encoding).or(Err(ConnectionError::UnexpectedFrame))?;
@@ -77,7 +77,7 @@ impl Client {
             self.moved_addresses[replica.index.index()] = Some(addresses.device);
             moved = Some(replica.index);
         }
-        (self.outbox.links).close_moved_connections(now, link.amendment.number, moved);
+        (self.outbox.connections).close_moved_connections(now, link.amendment.number, moved);
         if self
             .outbox
             .layout

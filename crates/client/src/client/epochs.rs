@@ -24,7 +24,7 @@ impl Client {
     /// Returns whether the sensors may report: the client's epoch is that of its cluster file, or its
     /// manifest is stored. Otherwise a restart could return them to the previous epoch.
     pub fn is_epoch_stored(&self) -> bool {
-        self.outbox.links.is_epoch_stored()
+        self.outbox.connections.is_epoch_stored()
     }
 
     /// States that the statements up to `epoch` are durable, and will be passed to
@@ -34,7 +34,7 @@ impl Client {
     }
 
     pub(crate) fn get_stored_epoch(&self) -> &Arc<AtomicU32> {
-        &self.outbox.links.stored_epoch
+        &self.outbox.connections.stored_epoch
     }
 
     /// States that the client's layout is one of its cluster file or of a verified link.
@@ -45,7 +45,8 @@ impl Client {
     /// Asks for the next statement. The replica responds once there is one.
     pub(super) fn request_statement(&mut self, connection: ConnectionId) {
         if let Some(state) = self.cluster.to_recovery_state() {
-            (self.outbox.links).write_recovery_request(connection, RecoveryRequest::new(&state));
+            (self.outbox.connections)
+                .write_recovery_request(connection, RecoveryRequest::new(&state));
         }
     }
 
@@ -56,7 +57,7 @@ impl Client {
             && hello.epoch > self.cluster.epoch
             && self.cluster.recovery_keys.is_some();
         if is_later {
-            (self.outbox.links).record_announced_epoch(connection, hello.epoch);
+            (self.outbox.connections).record_announced_epoch(connection, hello.epoch);
             self.request_statement(connection);
         }
         is_later
@@ -70,7 +71,11 @@ impl Client {
         connection: ConnectionId,
         mut bytes: &[u8],
     ) -> Result<Vec<u8>, ConnectionError> {
-        while self.outbox.links.find_announced_epoch(connection).is_some()
+        while self
+            .outbox
+            .connections
+            .find_announced_epoch(connection)
+            .is_some()
             && let Some(frame) = ReplicaFrame::parse(&mut bytes)?
         {
             if let ReplicaFrame::RecoveryPart(part) = frame {
@@ -87,12 +92,14 @@ impl Client {
         part: &RecoveryPart<'_>,
     ) -> Result<(), ConnectionError> {
         let state = (self.cluster.to_recovery_state()).ok_or(ConnectionError::UnexpectedFrame)?;
-        let links = &mut self.outbox.links;
-        let Some(assembler) = links.find_assembler(now, connection, part) else {
+        let connections = &mut self.outbox.connections;
+        let Some(assembler) = connections.find_assembler(now, connection, part) else {
             return Ok(());
         };
         match assembler.add_part(&state, part)? {
-            AssemblyStep::Request(request) => links.write_recovery_request(connection, request),
+            AssemblyStep::Request(request) => {
+                connections.write_recovery_request(connection, request)
+            }
             AssemblyStep::Complete(signed) => match self.adopt_statement(now, signed) {
                 Ok(()) | Err(StatementError::NotNext { .. }) => {}
                 Err(error) => return Err(error.into()),
@@ -119,7 +126,7 @@ impl Client {
             ..Cluster::clone(&self.cluster)
         });
         self.statements.push(signed);
-        (self.outbox.links).repeat_recovery_requests(RecoveryRequest::new(&next));
+        (self.outbox.connections).repeat_recovery_requests(RecoveryRequest::new(&next));
         Ok(())
     }
 
@@ -138,7 +145,7 @@ impl Client {
         let (outbox, epoch) = (&mut self.outbox, config.epoch);
         outbox.heights = CertifiedHeights::new(&config.parameters);
         outbox.layout.initial_tag = Some(get_layout_tag(&config.layout_digest.0));
-        outbox.links.begin_epoch(now, &self.cluster);
+        outbox.connections.begin_epoch(now, &self.cluster);
         outbox.events.push_back(Event::Recovered { epoch });
         for device in self.trains.iter_mut().chain(&mut self.dispatchers) {
             device.begin_epoch(now, outbox);

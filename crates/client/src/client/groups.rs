@@ -19,8 +19,8 @@ impl Client {
         connection: ConnectionId,
         frame: &AcknowledgementGroupFrame<'_>,
     ) -> Result<(), ConnectionError> {
-        let links = &mut self.outbox.links;
-        if !links.admit_answers(connection, frame.get_report_count()?) {
+        let connections = &mut self.outbox.connections;
+        if !connections.admit_answers(connection, frame.get_report_count()?) {
             return Ok(());
         }
         let (replica, reports) = (connection.replica, frame.decode()?);
@@ -42,7 +42,10 @@ impl Client {
         for (report, sensor_index) in items() {
             let (sensor, contents) = (&mut self.sensors[sensor_index], report.to_acknowledgement());
             if sensor.is_repetition(&contents) {
-                let (monitor, events) = (&mut self.outbox.links.monitor, &mut self.outbox.events);
+                let (monitor, events) = (
+                    &mut self.outbox.connections.monitor,
+                    &mut self.outbox.events,
+                );
                 monitor.record_late_vote(
                     replica,
                     true,
@@ -96,8 +99,8 @@ impl Client {
         connection: ConnectionId,
         frame: &AnswerGroupFrame<'_>,
     ) -> Result<(), ConnectionError> {
-        let links = &mut self.outbox.links;
-        if !links.admit_answers(connection, frame.get_answer_count()?) {
+        let connections = &mut self.outbox.connections;
+        if !connections.admit_answers(connection, frame.get_answer_count()?) {
             return Ok(());
         }
         let group = frame.decode()?;

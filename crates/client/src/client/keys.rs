@@ -10,13 +10,13 @@ use crate::{ConnectionError, ConnectionId, DeviceHandle, GroupId, Micros};
 impl Client {
     /// Stops using the keys for `replica`, whose public key a link has replaced.
     pub(super) fn forget_keys(&mut self, now: Micros, replica: ReplicaId) {
-        self.outbox.links.require_key_proof(replica);
+        self.outbox.connections.require_key_proof(replica);
         self.discard_votes_of_lost_connections();
         for group in (0..self.group_members.len() as u32).map(GroupId) {
             for &device in &self.group_members[group.0 as usize] {
                 with_session!(self, device, keys.confirmed.remove(replica));
             }
-            if let Some(connection) = self.outbox.links.get_connection(group, replica) {
+            if let Some(connection) = self.outbox.connections.get_connection(group, replica) {
                 self.resend_on_connection(now, connection, &Priority::ALL);
             }
         }
@@ -28,7 +28,7 @@ impl Client {
         connection: ConnectionId,
         frame: &KeyResponseFrame<'_>,
     ) -> Result<(), ConnectionError> {
-        if !(self.outbox.links).verify_secret_id(connection, &self.cluster, &frame.secret)? {
+        if !(self.outbox.connections).verify_secret_id(connection, &self.cluster, &frame.secret)? {
             return Ok(());
         }
         let (replica, secret_id) = (connection.replica, &frame.secret.id);
@@ -41,11 +41,13 @@ impl Client {
             }
             let is_supplied =
                 with_session!(self, device, keys.confirm_key(replica, secret_id, &entry));
-            let status = &mut self.outbox.links.monitor.statuses[replica.index()];
+            let status = &mut self.outbox.connections.monitor.statuses[replica.index()];
             if is_supplied {
                 status.device_without_key.take_if(|it| *it == id);
                 let key = with_session!(self, device, keys.keys[replica.index()]);
-                self.outbox.links.update_seal_key(connection, name, key);
+                self.outbox
+                    .connections
+                    .update_seal_key(connection, name, key);
                 for priority in Priority::ALL {
                     let selection = (ReplicaMask::of(replica), priority);
                     with_session!(self, device, resend_input(now, selection, &mut self.outbox));

@@ -17,9 +17,9 @@ use vumara_protocol::{
 };
 
 use crate::command_date::CommandDate;
+use crate::connections::Connections;
 use crate::device_table::DeviceTable;
 use crate::heights::CertifiedHeights;
-use crate::links::Links;
 use crate::sensor::{self, Sensor};
 use crate::session::{Outbox, ProbeBudget};
 use crate::signed_device::SignedDevice;
@@ -131,7 +131,7 @@ impl Client {
         layout_digest: &[u8; 32],
         nonce_seed: [u8; 32],
     ) -> Self {
-        let links = Links::new(&cluster, nonce_seed);
+        let connections = Connections::new(&cluster, nonce_seed);
         Self {
             checker: SignatureChecker::new(cluster.clone()),
             cluster,
@@ -145,7 +145,7 @@ impl Client {
             handles: DeviceTable::default(),
             group_members: Vec::new(),
             outbox: Outbox {
-                links,
+                connections,
                 events: VecDeque::new(),
                 resends: Default::default(),
                 nonces: ChaCha20Rng::from_seed(nonce_seed),
@@ -163,7 +163,7 @@ impl Client {
     /// Lets replicas hold back the answers of a busy group for `interval_ms`, instead of 4 ms, so
     /// that they share packets. It applies to the groups that are added later.
     pub fn set_answer_interval(&mut self, interval_ms: u8) {
-        self.outbox.links.answer_interval_ms = Some(interval_ms);
+        self.outbox.connections.answer_interval_ms = Some(interval_ms);
     }
 
     fn set_parameters(&mut self, parameters: &Parameters) {
@@ -187,7 +187,7 @@ impl Client {
     /// Adds a set of connections to `replicas`, which is normally [`ReplicaMask::ALL`].
     pub fn add_group(&mut self, replicas: ReplicaMask) -> GroupId {
         self.group_members.push(Vec::new());
-        self.outbox.links.add_group(replicas)
+        self.outbox.connections.add_group(replicas)
     }
 
     /// Adds a sensor that uses the connections of `group`.
@@ -199,7 +199,7 @@ impl Client {
         let handle = SensorHandle(self.sensors.len() as u32);
         self.register_device(group, keys.device, DeviceHandle::Sensor(handle))?;
         self.outbox
-            .links
+            .connections
             .reserve_device(group, sensor::MAX_FRAME_BYTES);
         self.sensors.push(Sensor::new(handle, group, keys));
         Ok(handle)
@@ -239,7 +239,7 @@ impl Client {
         self.register_device(group, keys.device, handle)?;
         let device = SignedDevice::new(handle, group, keys);
         self.outbox
-            .links
+            .connections
             .reserve_device(group, device.get_max_frame_bytes());
         Ok(device)
     }
@@ -472,7 +472,7 @@ impl Client {
 
     /// Returns what the client has observed of each replica.
     pub fn get_replica_statuses(&self) -> &[ReplicaStatus; REPLICA_COUNT] {
-        &self.outbox.links.monitor.statuses
+        &self.outbox.connections.monitor.statuses
     }
 
     /// Iterates over the events that [`Self::poll_event`] will return.

@@ -17,7 +17,7 @@ impl Client {
     /// them, a device learns of a change only from its next input. `journal/notifications.md`
     /// measures the difference.
     pub fn set_notifications_enabled(&mut self, is_enabled: bool) {
-        self.outbox.links.omits_notifications = !is_enabled;
+        self.outbox.connections.omits_notifications = !is_enabled;
     }
 
     /// Votes are discarded by group, so another group's connection must not cast any.
@@ -56,7 +56,11 @@ impl Client {
         connection: ConnectionId,
         frame: &NotificationFrame<'_>,
     ) -> Result<(), ConnectionError> {
-        if !(self.outbox.links).admit_notifications(now, connection, frame.iter_devices().len()) {
+        if !(self.outbox.connections).admit_notifications(
+            now,
+            connection,
+            frame.iter_devices().len(),
+        ) {
             return Ok(());
         }
         for id in frame.iter_devices() {
@@ -87,7 +91,11 @@ impl Client {
         connection: ConnectionId,
         frame: &OccupationFrame<'_>,
     ) -> Result<(), ConnectionError> {
-        if !(self.outbox.links).admit_notifications(now, connection, frame.iter_entries().len()) {
+        if !(self.outbox.connections).admit_notifications(
+            now,
+            connection,
+            frame.iter_entries().len(),
+        ) {
             return Ok(());
         }
         for (id, segment) in frame.iter_entries() {

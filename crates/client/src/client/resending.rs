@@ -38,8 +38,8 @@ impl Client {
         receipt: Receipt,
     ) {
         let (group, outbox) = (connection.group, &mut self.outbox);
-        outbox.links.record_receipt(now, connection, receipt);
-        outbox.heights.round_trip_us = outbox.links.get_round_trip(group);
+        outbox.connections.record_receipt(now, connection, receipt);
+        outbox.heights.round_trip_us = outbox.connections.get_round_trip(group);
         let key = (Priority::Urgent, group);
         if let Some(mut devices) = outbox.resends.overdue.remove(&key) {
             self.resend_lost_inputs(now, group, Priority::Urgent, &mut devices);
@@ -81,7 +81,7 @@ impl Client {
         priority: Priority,
         devices: &mut OverdueDevices,
     ) {
-        let horizon_us = self.outbox.links.get_horizon(group, priority);
+        let horizon_us = self.outbox.connections.get_horizon(group, priority);
         let sweep_count = (RESEND_TIMEOUT_US / SWEEP_INTERVAL_US) as usize;
         let device_count = self.group_members[group.0 as usize].len();
         let mut remaining_count = MIN_RESENDS_PER_SWEEP.max(device_count / sweep_count);
@@ -96,7 +96,7 @@ impl Client {
             }
             if sent_us >= horizon_us || remaining_count == 0 {
                 if now + SWEEP_INTERVAL_US > sent_us + RESEND_TIMEOUT_US {
-                    self.outbox.links.request_receipts(now, group);
+                    self.outbox.connections.request_receipts(now, group);
                 }
                 return;
             }

@@ -60,11 +60,16 @@ impl Client {
         )?;
         let mut result = Ok(());
         for signer in std::mem::take(&mut self.checker.invalid_signers).iter() {
-            let (links, error) = (&mut self.outbox.links, ConnectionError::InvalidSignature);
+            let (connections, error) = (
+                &mut self.outbox.connections,
+                ConnectionError::InvalidSignature,
+            );
             if signer == connection.replica {
                 result = Err(error);
-            } else if let Some(signer_connection) = links.get_connection(connection.group, signer) {
-                links.replace_connection(now, signer_connection, error);
+            } else if let Some(signer_connection) =
+                connections.get_connection(connection.group, signer)
+            {
+                connections.replace_connection(now, signer_connection, error);
             }
         }
         result
@@ -73,7 +78,7 @@ impl Client {
     /// A replica whose connection has ended or has no recent seal may have been repaired, and then
     /// no longer counts as faulty. It votes again after a resend.
     pub(super) fn discard_votes_of_lost_connections(&mut self) {
-        while let Some((group, replica)) = self.outbox.links.lost_connections.pop() {
+        while let Some((group, replica)) = self.outbox.connections.lost_connections.pop() {
             for &device in &self.group_members[group.0 as usize] {
                 with_session!(self, device, discard_votes(replica));
             }
@@ -94,7 +99,7 @@ impl Client {
         if let Some(session) = devices
             .filter(|device| device.get_date_check_time().is_none())
             .map(|device| &mut device.session)
-            .filter(|session| !self.outbox.links.is_suspended(session.group))
+            .filter(|session| !self.outbox.connections.is_suspended(session.group))
             .find(|session| session.status == SessionStatus::Open && session.outstanding.is_empty())
         {
             session.add_probe(now, &mut self.outbox);
@@ -116,7 +121,7 @@ impl Client {
     ) -> Result<Vec<u8>, ConnectionError> {
         let (replica, mut run) = (connection.replica, AcknowledgementRun::new());
         while let (start, Some(frame)) = (bytes, ReplicaFrame::parse(&mut bytes)?) {
-            let links = &mut self.outbox.links;
+            let connections = &mut self.outbox.connections;
             match frame {
                 ReplicaFrame::Hello(hello) if !is_ready => {
                     if !self.handle_hello(now, connection, hello)? {
@@ -142,16 +147,16 @@ impl Client {
                 ReplicaFrame::KeyResponse(frame) => {
                     self.handle_key_response(now, connection, &frame)?
                 }
-                ReplicaFrame::Seal(seal) => links.record_seal(connection, seal),
+                ReplicaFrame::Seal(seal) => connections.record_seal(connection, seal),
                 ReplicaFrame::KeyProof(signature) => {
-                    links.verify_key_proof(connection, &self.cluster, &signature)?
+                    connections.verify_key_proof(connection, &self.cluster, &signature)?
                 }
                 _ => {
                     let has_votes = !matches!(frame, ReplicaFrame::Receipt(_) | ReplicaFrame::Pong);
                     let encoding = &start[..start.len() - bytes.len()];
                     let number = self.cluster.configuration_number;
                     if let Some(held) =
-                        links.admit_frame(now, connection, encoding, has_votes, number)
+                        connections.admit_frame(now, connection, encoding, has_votes, number)
                     {
                         let mut held = &held[..];
                         while let Some(frame) = ReplicaFrame::parse(&mut held)? {
@@ -218,13 +223,17 @@ impl Client {
         replica: ReplicaId,
         run: &mut AcknowledgementRun,
     ) {
-        let Outbox { links, events, .. } = &mut self.outbox;
+        let Outbox {
+            connections,
+            events,
+            ..
+        } = &mut self.outbox;
         run.retain(|received| {
             let sensor = &self.sensors[received.sensor_index];
             let is_repetition = sensor.is_repetition(&received.contents);
             if is_repetition {
                 let batch = (received.contents.height, received.contents.batch_time_ms);
-                (links.monitor).record_late_vote(replica, true, batch, events);
+                (connections.monitor).record_late_vote(replica, true, batch, events);
             } else {
                 prefetch_value(sensor);
             }
@@ -282,13 +291,13 @@ impl Client {
                 version,
             });
         }
-        let links = &mut self.outbox.links;
-        if links.is_suspended(connection.group) {
+        let connections = &mut self.outbox.connections;
+        if connections.is_suspended(connection.group) {
             // The connection only had to show the epoch.
-            links.suspend_group(connection.group);
+            connections.suspend_group(connection.group);
             return Ok(false);
         }
-        links.complete_handshake(now, connection, challenge);
+        connections.complete_handshake(now, connection, challenge);
         self.request_statement(connection);
         self.resend_on_connection(now, connection, &Priority::ALL);
         Ok(true)
@@ -297,7 +306,7 @@ impl Client {
 
 impl Endpoint for Client {
     fn poll_action(&mut self) -> Option<Action> {
-        self.outbox.links.poll_action()
+        self.outbox.connections.poll_action()
     }
 
     fn get_moved_address(&self, replica: ReplicaId) -> Option<std::net::SocketAddr> {
@@ -305,21 +314,25 @@ impl Endpoint for Client {
     }
 
     fn get_output(&self, connection: ConnectionId) -> &[u8] {
-        self.outbox.links.get_output(connection)
+        self.outbox.connections.get_output(connection)
     }
 
     fn consume_output(&mut self, now: Micros, connection: ConnectionId, byte_count: usize) {
-        if self.outbox.links.consume_output(connection, byte_count) {
+        if self
+            .outbox
+            .connections
+            .consume_output(connection, byte_count)
+        {
             self.resend_on_connection(now, connection, &[Priority::Urgent]);
         }
     }
 
     fn handle_connect(&mut self, now: Micros, connection: ConnectionId) {
-        self.outbox.links.record_acceptance(now, connection);
+        self.outbox.connections.record_acceptance(now, connection);
     }
 
     fn handle_bytes(&mut self, now: Micros, connection: ConnectionId, bytes: &[u8]) {
-        let Some(state) = self.outbox.links.begin_read(now, connection) else {
+        let Some(state) = self.outbox.connections.begin_read(now, connection) else {
             return;
         };
         self.discard_votes_of_lost_connections();
@@ -330,12 +343,12 @@ impl Endpoint for Client {
             buffer.extend_from_slice(bytes);
             &buffer
         };
-        let result = match self.outbox.links.find_announced_epoch(connection) {
+        let result = match self.outbox.connections.find_announced_epoch(connection) {
             Some(_) => self.handle_statement_frames(now, connection, bytes),
             None => self.handle_frames(now, connection, state.is_ready, bytes),
         };
-        let result =
-            result.and_then(|partial_frame| self.outbox.links.end_read(connection, partial_frame));
+        let result = result
+            .and_then(|partial_frame| self.outbox.connections.end_read(connection, partial_frame));
         if let Err(error) = result {
             self.handle_disconnect(now, connection, error);
         } else if state.is_resumed {
@@ -344,11 +357,13 @@ impl Endpoint for Client {
     }
 
     fn handle_disconnect(&mut self, now: Micros, connection: ConnectionId, error: ConnectionError) {
-        self.outbox.links.replace_connection(now, connection, error);
+        self.outbox
+            .connections
+            .replace_connection(now, connection, error);
     }
 
     fn handle_timeout(&mut self, now: Micros) {
-        self.outbox.links.handle_timeout(now);
+        self.outbox.connections.handle_timeout(now);
         self.discard_votes_of_lost_connections();
         self.send_delayed_repetitions(now);
         self.refresh_heights(now);
@@ -368,7 +383,7 @@ impl Endpoint for Client {
         let resend = self.outbox.resends.next_deadline();
         let resend = resend.map(|check_at_us| self.next_resend_sweep_us.max(check_at_us));
         self.outbox
-            .links
+            .connections
             .next_deadline()
             .into_iter()
             .chain(resend)

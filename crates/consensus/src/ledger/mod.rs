@@ -163,7 +163,7 @@ impl Ledger {
             let has_clocks = ends_period || has_command || !stalled_owners.is_empty();
             let header = BatchHeader {
                 parent: self.tip,
-                view: self.applied_tick,
+                tick: self.applied_tick,
                 time_ms: self.time_ms,
                 version,
                 aged_height: select_ranked(sets, MATCH_QUORUM - 1, |set| set.aged_height),

@@ -131,14 +131,14 @@ fn malformed_set_counts_as_empty() {
 #[test]
 fn first_batch_extends_the_highest_valid_certificate_of_version_1() {
     let identities = create_identities();
-    let create_id = |view| BatchId {
-        view,
+    let create_id = |tick| BatchId {
+        view: tick,
         height: 3,
         ..BatchId::default()
     };
     let create_sets = |count: usize| {
-        let certificates = [(7, 5), (9, 5), (99, 4), (8, 5), (1, 5)].map(|(view, signer_count)| {
-            let statement = Statement::Notarize(create_id(view));
+        let certificates = [(7, 5), (9, 5), (99, 4), (8, 5), (1, 5)].map(|(tick, signer_count)| {
+            let statement = Statement::Notarize(create_id(tick));
             let votes = identities[..signer_count]
                 .iter()
                 .map(|identity| Vote::sign(identity, statement));

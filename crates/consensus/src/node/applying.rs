@@ -107,13 +107,13 @@ impl Node {
                 self.pace.record_input(now);
             }
             let formed = (batch.id(), &applied.headers[..]);
-            self.history.add_batch(batch, &mut self.outbox);
+            self.pipeline.add_batch(batch, &mut self.outbox);
             self.commit_batches(Some(formed));
         }
         if self.ledger.get_tip().is_none() {
-            self.history.empty_tick = number;
+            self.pipeline.empty_tick = number;
         }
-        let committed_height = self.history.chain.get_committed().height;
+        let committed_height = self.pipeline.chain.get_committed().height;
         let is_committed = (self.ledger.get_tip()).is_none_or(|tip| tip.height <= committed_height);
         (self.lister).record_applied(number, own_set.as_deref(), applied, is_committed);
         if has_nonce {
@@ -129,9 +129,9 @@ impl Node {
             && tick > self.ledger.get_applied_tick() + WINDOW_TICKS
         {
             // Peers that lag a little need this replica to confirm the last ticks.
-            self.history.empty_tick = tick - WINDOW_TICKS;
-            self.ledger.skip_empty_ticks(self.history.empty_tick);
-            self.lister.window.discard_through(self.history.empty_tick);
+            self.pipeline.empty_tick = tick - WINDOW_TICKS;
+            self.ledger.skip_empty_ticks(self.pipeline.empty_tick);
+            self.lister.window.discard_through(self.pipeline.empty_tick);
             self.outbox.wake_at(now);
         }
     }
@@ -139,7 +139,7 @@ impl Node {
     /// Continues after the end of a later period, if the ticks before it are gone or overdue.
     fn skip_to_proven_batch(&mut self, now: Micros, is_incomplete: bool) {
         let certified = self
-            .history
+            .pipeline
             .checkpoints
             .certified
             .map(|checkpoint| checkpoint.batch);
@@ -160,7 +160,7 @@ impl Node {
             let base_tick = self.participation.get_base().view;
             (self.confirmations).record_skip(applied_tick, base_tick, target.view);
             self.ledger.skip_to(target);
-            self.history.chain.mark_final(target);
+            self.pipeline.chain.mark_final(target);
             self.lister.window.discard_through(target.view);
             if target.view > applied_tick + WINDOW_TICKS {
                 self.lister.pool.drop_waiting();
@@ -173,14 +173,14 @@ impl Node {
     /// Commits the batches that have become consecutive, and votes on those that get a certificate.
     /// `formed` is a batch whose headers are known.
     fn commit_batches(&mut self, formed: Option<(BatchId, &[InputHeader])>) {
-        while let Some((batch, headers)) = self.history.commit_next(formed) {
+        while let Some((batch, headers)) = self.pipeline.commit_next(formed) {
             self.lister.pool.mark_final(&headers);
             if is_period_end(batch.view) {
                 self.cursors.unsigned_batch = Some(batch);
                 self.requeue_skipped_period(batch.view);
             }
             let is_interim =
-                is_interim_tick(batch.view) && batch == self.history.chain.get_highest();
+                is_interim_tick(batch.view) && batch == self.pipeline.chain.get_highest();
             if is_interim && self.may_finalize(batch) {
                 self.outbox.defer_until_next_sync(Deferred::Finalize(batch));
             }
@@ -196,8 +196,8 @@ impl Node {
     }
 
     fn may_finalize(&self, batch: BatchId) -> bool {
-        self.history.is_complete_through(batch.height)
-            && batch.view <= self.history.get_known_key_tick()
+        self.pipeline.is_complete_through(batch.height)
+            && batch.view <= self.pipeline.get_known_key_tick()
     }
 
     /// Only applying `last_tick` tells which listings its period left unmatched. If it was skipped,
@@ -212,17 +212,17 @@ impl Node {
         }
     }
 
-    pub(super) fn advance_history(&mut self, now: Micros, live: &[ReplicaId]) {
+    pub(super) fn advance_pipeline(&mut self, now: Micros, live: &[ReplicaId]) {
         let applied_tick = self.ledger.get_applied_tick();
-        (self.history).catch_up(now, applied_tick, (&self.peers, live), &mut self.outbox);
+        (self.pipeline).catch_up(now, applied_tick, (&self.peers, live), &mut self.outbox);
         self.commit_batches(None);
-        (self.history).dispatch_batches(now, self.cursors.min_reply_height, &mut self.outbox);
+        (self.pipeline).dispatch_batches(now, self.cursors.min_reply_height, &mut self.outbox);
         // An input is complete once this replica can answer it, with its own result or its peers'.
         // Behind 4 of them it is an exception. With fewer, most replicas could fall behind without bound.
         let relayed_tick = self
             .get_peers_executed_tick(now, AGREEMENT_QUORUM - 1)
             .min(applied_tick);
-        let completed_tick = match self.history.execution.is_running() {
+        let completed_tick = match self.pipeline.execution.is_running() {
             true => self.get_executed_tick().max(relayed_tick),
             false => applied_tick,
         };
@@ -231,7 +231,7 @@ impl Node {
 
     /// Returns the last applied tick whose inputs do not wait for execution.
     pub(super) fn get_executed_tick(&self) -> u64 {
-        let executed = self.history.execution.executed;
+        let executed = self.pipeline.execution.executed;
         match Some(executed) == self.ledger.get_tip() {
             true => self.ledger.get_applied_tick(),
             false => executed.view,
@@ -250,7 +250,7 @@ impl Node {
 
     /// Returns whether `vote` is new, and can lead to a new certificate.
     pub(super) fn needs_finality_vote(&self, vote: &Vote) -> bool {
-        let (chain, tick) = (&self.history.chain, vote.statement.view());
+        let (chain, tick) = (&self.pipeline.chain, vote.statement.tick());
         let (votes, certified_tick) = match is_interim_tick(tick) {
             true => (&self.interim_finality, chain.get_last_certificate_tick()),
             false => (&self.finality, chain.get_certified_tick()),
@@ -260,7 +260,7 @@ impl Node {
 
     /// Counts a verified vote.
     pub(super) fn add_finality_vote(&mut self, now: Micros, vote: Vote) {
-        let votes = match is_interim_tick(vote.statement.view()) {
+        let votes = match is_interim_tick(vote.statement.tick()) {
             true => &mut self.interim_finality,
             false => &mut self.finality,
         };
@@ -273,7 +273,7 @@ impl Node {
 
     /// Only a held batch gets an interim certificate, so that votes need not be live, nor be logged.
     fn count_interim_votes(&mut self) {
-        let chain = &mut self.history.chain;
+        let chain = &mut self.pipeline.chain;
         let find_voters = |statement: &Statement| match statement {
             Statement::Finalize(batch) if chain.has_final_batch(batch) => ReplicaMask::ALL,
             _ => ReplicaMask::default(),
@@ -290,7 +290,7 @@ impl Node {
     /// Records the certificates that the held votes form at `now`.
     pub(super) fn count_finality_votes(&mut self, now: Micros) {
         loop {
-            let chain = &self.history.chain;
+            let chain = &self.pipeline.chain;
             let find_voters = |statement: &Statement| match statement {
                 Statement::Finalize(batch) if chain.has_final_batch(batch) => ReplicaMask::ALL,
                 _ => {
@@ -310,7 +310,7 @@ impl Node {
         if let Statement::Finalize(batch) = certificate.statement {
             self.outbox
                 .append_record(batch.view, LogRecord::Certificate(certificate.clone()));
-            self.history.chain.add_certificate(batch, certificate);
+            self.pipeline.chain.add_certificate(batch, certificate);
             self.raise_base(batch);
         }
     }

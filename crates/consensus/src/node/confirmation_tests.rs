@@ -5,7 +5,7 @@ use crate::live_votes::compute_vote_id;
 use crate::message::Message;
 use crate::test_support::{create_identities, deliver_reports, poll_challenge, start_node};
 use crate::timing::{FIRST_TICK, HEARTBEAT_INTERVAL, VOTE_LIFETIME, WINDOW_TICKS};
-use crate::{Action, LogRecord, Micros, Node, Reservation};
+use crate::{Action, HorizonRecord, LogRecord, Micros, Node};
 use std::sync::Arc;
 use vumara_protocol::{Claim, Digest, REPLICA_COUNT, ReplicaMask, TickStatement};
 
@@ -121,13 +121,13 @@ fn late_decision_is_applied_with_any_4_correct_peers_or_3_equal_decisions() {
 fn logged_decision_a_window_below_the_horizon_is_applied_and_confirmed_to_a_peer() {
     let restart_node = |horizon_tick| {
         let votes = (1..=5).map(|index| sign_vote(index, true)).collect();
-        let reservation = Reservation {
+        let horizon_record = HorizonRecord {
             horizon_tick,
-            ..Reservation::default()
+            ..HorizonRecord::default()
         };
         start_node(vec![
             LogRecord::Statements(votes),
-            LogRecord::Reservation(reservation),
+            LogRecord::Horizon(horizon_record),
         ])
     };
     assert!(!is_applied(

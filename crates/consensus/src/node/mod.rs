@@ -25,21 +25,23 @@ use crate::confirmation::Confirmations;
 use crate::elapsed_clock::ElapsedClock;
 use crate::finality::FinalityVotes;
 use crate::first_batch_budget::FirstBatchBudget;
-use crate::history::History;
 use crate::ledger::Ledger;
 use crate::lister::Lister;
 use crate::live_votes::{Challenges, LiveVotes, VoteId};
 use crate::message::{Request, Response};
 use crate::outbox::Outbox;
 use crate::pace::Pace;
+use crate::participation::Participation;
 use crate::peers::Peers;
+use crate::pipeline::BatchPipeline;
 use crate::relay::RelayBudgets;
-use crate::reservation::Participation;
 use crate::sync_meter::SyncMeter;
 use crate::tick_clock::TickClock;
 use crate::tick_table::TickTable;
 use crate::timing::{FIRST_TICK, WINDOW_TICKS};
-use crate::{Action, ExecutionEvent, Limits, LogRecord, Micros, Reservation, Settings, StartState};
+use crate::{
+    Action, ExecutionEvent, HorizonRecord, Limits, LogRecord, Micros, Settings, StartState,
+};
 use std::sync::Arc;
 use upgrading::Upgrades;
 use vumara_protocol::{
@@ -112,7 +114,7 @@ pub struct Node {
     live_votes: LiveVotes<Vec<VoteId>>,
     /// By peer, the tick through which it states that the epoch has no batch.
     empty_ticks: LiveVotes<u64>,
-    history: History,
+    pipeline: BatchPipeline,
     relay: RelayBudgets,
     /// See [`crate::message::InputSet::predecessor`].
     predecessor: Option<Certificate>,
@@ -121,16 +123,16 @@ pub struct Node {
     cursors: Cursors,
 }
 
-fn find_reservation(records: &[LogRecord]) -> Reservation {
-    let reservation = records.iter().rev().find_map(|record| match record {
-        LogRecord::Reservation(reservation) => Some(*reservation),
-        LogRecord::Version1Horizon(_, is_history_lost) => Some(Reservation {
+fn find_horizon_record(records: &[LogRecord]) -> HorizonRecord {
+    let horizon_record = records.iter().rev().find_map(|record| match record {
+        LogRecord::Horizon(horizon_record) => Some(*horizon_record),
+        LogRecord::Version1Horizon(_, is_history_lost) => Some(HorizonRecord {
             is_history_lost: *is_history_lost,
-            ..Reservation::default()
+            ..HorizonRecord::default()
         }),
         _ => None,
     });
-    reservation.unwrap_or_default()
+    horizon_record.unwrap_or_default()
 }
 
 impl Node {
@@ -139,9 +141,9 @@ impl Node {
         let (own, roster) = (identity.replica, identity.cluster.roster);
         let limits = Limits::new(&roster);
         let mut outbox = Outbox::new(own);
-        let mut reservation = find_reservation(&start.records);
+        let mut horizon_record = find_horizon_record(&start.records);
         if let Some(last_batch) = start.upgrade.last_batch {
-            reservation.base = reservation.base.max(last_batch);
+            horizon_record.base = horizon_record.base.max(last_batch);
             let is_outdated = |image: &SnapshotImage| image.checkpoint.batch.view < last_batch.view;
             start.snapshot.take_if(|image| is_outdated(image));
             start.older_snapshots.retain(|image| !is_outdated(image));
@@ -177,15 +179,15 @@ impl Node {
             link_signature: None,
             lister: Lister::new(own, roster, &settings),
             ticks: TickTable::new(own),
-            participation: Participation::new(reservation, start.restart_nonce, own_statements),
-            ledger: Ledger::new(reservation.base, seed, start.has_version_1_genesis),
+            participation: Participation::new(horizon_record, start.restart_nonce, own_statements),
+            ledger: Ledger::new(horizon_record.base, seed, start.has_version_1_genesis),
             finality: FinalityVotes::default(),
             interim_finality: FinalityVotes::default(),
             challenges: Challenges::new(seed),
             confirmations: Confirmations::default(),
             live_votes: LiveVotes::default(),
             empty_ticks: LiveVotes::default(),
-            history: History::new(
+            pipeline: BatchPipeline::new(
                 identity.clone(),
                 &settings,
                 (start.older_snapshots, start.snapshot),
@@ -193,7 +195,7 @@ impl Node {
             ),
             relay: RelayBudgets::new(),
             predecessor: None,
-            first_batch_budget: FirstBatchBudget::new(reservation.horizon_tick),
+            first_batch_budget: FirstBatchBudget::new(horizon_record.horizon_tick),
             upgrades: Upgrades::new(start.upgrade),
             cursors: Cursors {
                 created_at: now,
@@ -210,23 +212,23 @@ impl Node {
     /// Reads the log newest first, so that batches below the snapshot also stay consecutive.
     fn restore_records(&mut self, records: Vec<LogRecord>) {
         let base = self.participation.get_base();
-        let (chain, mut certified) = (&mut self.history.chain, base);
+        let (chain, mut certified) = (&mut self.pipeline.chain, base);
         for record in &records {
             self.ticks.restore_record(base.view, record);
             if let LogRecord::Version1Batch(batch) = record {
                 chain.add_candidate(batch.clone());
             } else if let LogRecord::CheckpointVotes(votes) = record {
-                self.history.checkpoints.stable_votes.clone_from(votes);
+                self.pipeline.checkpoints.stable_votes.clone_from(votes);
             }
         }
         for record in records.into_iter().rev() {
             match record {
                 LogRecord::Batch(batch) => drop(chain.add_batch(batch)),
                 LogRecord::Certificate(certificate) => {
-                    let view = certificate.statement.view();
+                    let tick = certificate.statement.tick();
                     let is_highest =
-                        (self.predecessor.as_ref()).is_none_or(|held| held.statement.view() < view);
-                    if view < FIRST_TICK
+                        (self.predecessor.as_ref()).is_none_or(|held| held.statement.tick() < tick);
+                    if tick < FIRST_TICK
                         && is_highest
                         && !matches!(certificate.statement, Statement::Nullify(_))
                     {
@@ -270,9 +272,9 @@ impl Node {
             ExecutionEvent::UpgradeScheduled(upgrade) => self.upgrades.schedule_upgrade(upgrade),
             event => {
                 let is_snapshot = matches!(event, ExecutionEvent::SnapshotSynced(_));
-                (self.history).handle_execution_event(now, event, &mut self.outbox);
+                (self.pipeline).handle_execution_event(now, event, &mut self.outbox);
                 if is_snapshot {
-                    self.history.checkpoints.count_votes(now, &self.live_votes);
+                    self.pipeline.checkpoints.count_votes(now, &self.live_votes);
                 }
             }
         }
@@ -304,11 +306,11 @@ impl Node {
         self.apply_ticks(now);
         self.open_ticks(now);
         self.lister.pool.record_arrival_time(now);
-        self.advance_history(now, &live);
+        self.advance_pipeline(now, &live);
         self.discard_outdated_proofs();
         self.advance_startup(now);
         self.repair_ticks(now, &live);
-        self.extend_reservation(now);
+        self.extend_horizon_record(now);
         self.advance_upgrade(now);
         self.measure_sync(now);
         self.outbox.wake_at(self.ticks.get_deadline());
@@ -329,8 +331,8 @@ impl Node {
     /// checkpoint votes as proofs, and so get only those that verify at the checkpoint's tick.
     pub fn serve_request(&self, request: &Request) -> Response {
         match request {
-            Request::Checkpoints => Response::Checkpoints(self.history.list_verifiable_votes()),
-            _ => self.history.serve_request(request),
+            Request::Checkpoints => Response::Checkpoints(self.pipeline.list_verifiable_votes()),
+            _ => self.pipeline.serve_request(request),
         }
     }
 }

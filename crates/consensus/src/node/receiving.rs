@@ -5,14 +5,14 @@ use crate::Micros;
 use crate::agreement::get_coordinator;
 use crate::confirmation::{MAX_DECISION_COUNT, TickReport};
 use crate::finality::REPEATED_VOTE_COUNT;
-use crate::history::serving::MAX_CERTIFICATES_PER_RESPONSE;
-use crate::history::{MAX_IMAGE_COUNT, MAX_RESULTS_PER_HEARTBEAT};
 use crate::message::{
     Heartbeat, InputSet, MAX_STATEMENTS_PER_MESSAGE, Message, NO_BATCH_VOTE_ID, RelayMessage,
     RepairRequest, Request, Response,
 };
 use crate::outbox::Outbox;
-use crate::reservation::RecentStatements;
+use crate::participation::RecentStatements;
+use crate::pipeline::serving::MAX_CERTIFICATES_PER_RESPONSE;
+use crate::pipeline::{MAX_IMAGE_COUNT, MAX_RESULTS_PER_HEARTBEAT};
 use crate::tick::Tick;
 use crate::timing::{
     FIRST_TICK, MAX_LEAD_TICKS, PERIOD_TICKS, SILENCE_TIMEOUT, VOTE_LIFETIME, WINDOW_TICKS,
@@ -90,7 +90,7 @@ impl Node {
             Message::Equivocation(proof) => {
                 if self.needs_equivocation_proof(proof.first.signer, proof.first.tick)
                     && !(self.identity.cluster.verifier).is_tick_obsolete(proof.first.tick)
-                    && proof.first.tick <= self.history.get_known_key_tick()
+                    && proof.first.tick <= self.pipeline.get_known_key_tick()
                     && self.charge_signatures(now, sender, 2)
                 {
                     require(
@@ -217,7 +217,7 @@ impl Node {
             return Ok(());
         }
         // Without the tick's keys, only a link shows that its peer's key is the one that is held.
-        let are_keys_known = tick <= self.history.get_known_key_tick();
+        let are_keys_known = tick <= self.pipeline.get_known_key_tick();
         let is_verifiable = |held: &Arc<TickStatement>| are_keys_known || held.signer == sender;
         for statement in statements.into_iter().filter(is_verifiable) {
             self.check_equivocation(now, sender, &statement)?;
@@ -308,14 +308,15 @@ impl Node {
         // Votes also end when their sender falls silent.
         let expires_at = expires_at.min(now + SILENCE_TIMEOUT);
         for result in std::mem::take(&mut heartbeat.results) {
-            self.history.compare_result(now, sender, expires_at, result);
+            self.pipeline
+                .compare_result(now, sender, expires_at, result);
         }
         if heartbeat.vote_ids.contains(&NO_BATCH_VOTE_ID) {
             (self.empty_ticks).record_vote(sender, expires_at, heartbeat.applied_tick);
         }
         (self.live_votes).record_vote(sender, expires_at, std::mem::take(&mut heartbeat.vote_ids));
         self.count_finality_votes(now);
-        self.history.checkpoints.count_votes(now, &self.live_votes);
+        self.pipeline.checkpoints.count_votes(now, &self.live_votes);
         let peer = &mut self.peers[sender];
         if let Some(nonce) = heartbeat.restart_nonce.filter(|_| heartbeat.awaits_answer)
             && (peer.repair_budget).try_spend_tokens(now, 2 * REQUEST_COST_BYTES as u64)
@@ -407,7 +408,7 @@ impl Node {
         vote: &CheckpointVote,
     ) -> Result<(), Violation> {
         require(vote.signer == sender, "another replica's checkpoint vote")?;
-        if !self.history.checkpoints.has_vote(vote) && self.charge_signatures(now, sender, 1) {
+        if !self.pipeline.checkpoints.has_vote(vote) && self.charge_signatures(now, sender, 1) {
             // A key that is newer than the checkpoint proves nothing to others, but the link vouches for it.
             let cluster = &self.identity.cluster;
             let is_verifiable = vote.is_valid(cluster);
@@ -416,8 +417,8 @@ impl Node {
                 is_verifiable || vote.checkpoint.batch.view < first_key_tick,
                 "an invalid signature",
             )?;
-            self.history.checkpoints.add_vote(vote, is_verifiable);
-            self.history.checkpoints.count_votes(now, &self.live_votes);
+            self.pipeline.checkpoints.add_vote(vote, is_verifiable);
+            self.pipeline.checkpoints.count_votes(now, &self.live_votes);
         }
         Ok(())
     }
@@ -434,7 +435,7 @@ impl Node {
         else {
             return;
         };
-        let is_new = (self.history.checkpoints.certified)
+        let is_new = (self.pipeline.checkpoints.certified)
             .is_none_or(|held| held.batch.height < checkpoint.batch.height)
             // The previous release's votes name a state in its own format.
             && checkpoint.batch.view > self.upgrades.previous_tick
@@ -450,7 +451,7 @@ impl Node {
                 .map(|vote| vote.signer)
                 .collect();
             if signers.len() >= AGREEMENT_QUORUM - 1 {
-                self.history.checkpoints.record_proof(sender, &checkpoint);
+                self.pipeline.checkpoints.record_proof(sender, &checkpoint);
             }
         }
     }
@@ -464,12 +465,12 @@ impl Node {
         let Statement::Finalize(batch) = certificate.statement else {
             return Err("a certificate that is no finalization");
         };
-        let chain = &self.history.chain;
+        let chain = &self.pipeline.chain;
         let is_new = (batch.height > chain.get_committed().height
             || batch.view > self.participation.get_base().view)
             && !chain.get_certificates().contains_key(&batch.height)
             && !self.identity.cluster.verifier.is_tick_obsolete(batch.view);
-        let are_keys_known = batch.view <= self.history.get_known_key_tick();
+        let are_keys_known = batch.view <= self.pipeline.get_known_key_tick();
         let budget = match are_keys_known {
             true => &mut self.peers[sender].signature_budget,
             false => &mut self.peers[sender].unknown_key_budget,
@@ -508,13 +509,13 @@ impl Node {
                     .try_for_each(|vote| self.handle_checkpoint_vote(now, sender, vote))
             }
             Response::Ancestors(batches) => {
-                self.history
+                self.pipeline
                     .add_ancestors(now, sender, batches, &mut self.outbox);
                 Ok(())
             }
             Response::FinalBatches { .. } => Err("a response for observers"),
             Response::Manifest { .. } | Response::Chunk { .. } => {
-                let transfer = self.history.transfer.as_mut();
+                let transfer = self.pipeline.transfer.as_mut();
                 let is_valid =
                     transfer.is_none_or(|transfer| transfer.handle_response(now, sender, response));
                 require(is_valid, "a false part of a snapshot")
@@ -534,11 +535,11 @@ impl Node {
             _ => &mut peer.bulk_budgets[..],
         };
         let response = if budgets.iter().all(|budget| budget.has_tokens(now)) {
-            let response = self.history.serve_request(request);
+            let response = self.pipeline.serve_request(request);
             let cost = REQUEST_COST_BYTES + borsh::object_length(&response).unwrap_or(0);
             (budgets.iter_mut()).for_each(|budget| budget.spend_tokens(now, cost as u64));
             if let Response::Manifest { root, .. } | Response::Chunk { root, .. } = &response {
-                self.history
+                self.pipeline
                     .checkpoints
                     .retain_served_image(now, sender, root);
             }

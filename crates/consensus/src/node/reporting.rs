@@ -15,12 +15,12 @@ impl Node {
     /// Serves the snapshot with `root` for [`crate::timing::SERVING_GRACE`], even if it is superseded.
     /// Observers share one such slot: that of this replica, which no peer uses.
     pub fn retain_observer_snapshot(&mut self, now: Micros, root: &Digest) {
-        (self.history.checkpoints).retain_served_image(now, self.identity.replica, root);
+        (self.pipeline.checkpoints).retain_served_image(now, self.identity.replica, root);
     }
 
     /// Keeps the batches above `height` for the archive, up to [`crate::Limits::max_retained_bytes`].
     pub fn set_archived_height(&mut self, height: u64) {
-        self.history.archived_height = height;
+        self.pipeline.archived_height = height;
     }
 
     /// Returns the values for receipts at `now`.
@@ -45,19 +45,19 @@ impl Node {
                 replica,
                 is_live: get_offset_ms(replica).is_some(),
                 may_have_new_keys: (peer.get_heartbeat(now)).is_some_and(|(_, heartbeat)| {
-                    heartbeat.applied_tick > self.history.get_known_key_tick()
+                    heartbeat.applied_tick > self.pipeline.get_known_key_tick()
                 }),
                 round_trip_us: peer.round_trip,
                 clock_offset_ms: get_offset_ms(replica).unwrap_or(0),
                 excluded_set_count: peer.excluded_set_count,
-                outvoted_count: self.history.results.outvoted_counts[replica.index()],
+                outvoted_count: self.pipeline.results.outvoted_counts[replica.index()],
                 violation_count: peer.violation_count,
                 equivocation: peer.equivocation.clone(),
             }
         };
         let mut offsets_ms: Vec<_> = ReplicaId::all().filter_map(get_offset_ms).collect();
         offsets_ms.sort_unstable();
-        let (highest, execution) = (self.history.chain.get_highest(), &self.history.execution);
+        let (highest, execution) = (self.pipeline.chain.get_highest(), &self.pipeline.execution);
         NodeStatus {
             phase: self.participation.get_phase(),
             tick: self.ledger.get_applied_tick(),
@@ -68,10 +68,10 @@ impl Node {
             final_time_ms: highest.time_ms,
             final_age_ms: now.saturating_sub(self.cursors.applied_at) / MILLISECOND,
             executed_height: execution.executed.height,
-            stable_height: self.history.stable_height,
-            snapshot_height: self.history.snapshot_height,
-            is_transferring: self.history.transfer.is_some(),
-            transfer_count: self.history.transfer_count,
+            stable_height: self.pipeline.stable_height,
+            snapshot_height: self.pipeline.snapshot_height,
+            is_transferring: self.pipeline.transfer.is_some(),
+            transfer_count: self.pipeline.transfer_count,
             tick_interval_us: self.clock.get_tick_duration(),
             hop_bound_us: self.clock.hop_bound,
             split_tick_count: self.cursors.split_tick_count,

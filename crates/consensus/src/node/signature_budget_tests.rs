@@ -1,8 +1,8 @@
 //! Certificates with a key that replica 0 lacks must not displace the messages that lead to that key.
 
-use crate::history::serving::MAX_CERTIFICATES_PER_RESPONSE;
 use crate::live_votes::compute_vote_id;
 use crate::message::{Heartbeat, Message, Response};
+use crate::pipeline::serving::MAX_CERTIFICATES_PER_RESPONSE;
 use crate::test_support::{create_identities, get_replica, poll_challenge, start_node};
 use crate::timing::{FIRST_TICK, HEARTBEAT_INTERVAL, PERIOD_TICKS};
 use crate::{Micros, Node, SECOND};
@@ -87,7 +87,7 @@ fn checkpoint_is_certified_after_certificates_with_an_unknown_key() {
         node.handle_message(NOW, peer, Message::Response(response));
         node.handle_message(NOW, peer, Message::Heartbeat(heartbeat.clone()));
     }
-    assert_eq!(node.history.checkpoints.certified, Some(checkpoint));
+    assert_eq!(node.pipeline.checkpoints.certified, Some(checkpoint));
 }
 
 #[test]

@@ -149,9 +149,9 @@ impl Node {
             self.send_sets(now);
         }
         if shares_packet || self.outbox.is_due(now, self.get_heartbeat_deadline()) {
-            let committed_height = self.history.chain.get_committed().height;
+            let committed_height = self.pipeline.chain.get_committed().height;
             self.clock.queued_batch_count = self
-                .history
+                .pipeline
                 .execution
                 .count_queued_batches(committed_height);
             self.choose_pace(now);
@@ -182,7 +182,7 @@ impl Node {
             self.pace.accelerate_through(applied_tick + MAX_OPEN_TICKS);
         }
         (self.pace).record_voters(applied_tick, self.peers.find_voters(now));
-        (self.pace).accelerate_through(self.history.find_last_key_change_tick());
+        (self.pace).accelerate_through(self.pipeline.find_last_key_change_tick());
         (self.pace).accelerate_through(self.upgrades.get_last_tick().unwrap_or(0));
         self.cursors.is_idle = self.pace.is_idle(now, applied_tick);
         let waiting_time = self.get_waiting_time(now);
@@ -230,13 +230,13 @@ impl Node {
             executed_tick,
             admission_age_us: self.lister.compute_admission_age(now),
             stale_age_us: self.lister.compute_stale_age(now),
-            retained_height: self.history.chain.get_retained_height(),
+            retained_height: self.pipeline.chain.get_retained_height(),
             wall_clock_ms: self.wall_clock.read_ms(now),
             elapsed_clock_ms: self.elapsed_clock.read_ms(now),
             restart_nonce: self.participation.get_nonce(),
-            results: self.history.unsent_results.drain(..).collect(),
+            results: self.pipeline.unsent_results.drain(..).collect(),
             vote_ids: (self.finality.iter_last_vote_ids(self.identity.replica))
-                .chain(self.history.checkpoints.iter_own_vote_ids())
+                .chain(self.pipeline.checkpoints.iter_own_vote_ids())
                 .chain(self.ledger.awaits_predecessor().then_some(NO_BATCH_VOTE_ID))
                 .collect(),
             awaits_decisions: self.confirmations.awaits_decisions(now),
@@ -279,7 +279,7 @@ impl Node {
                 owner: own,
                 wall_clock_ms: self.wall_clock.read_ms(now),
                 aged_height: self.height_ages.get_aged_height(),
-                takes_share: self.history.is_current(),
+                takes_share: self.pipeline.is_current(),
                 version: SetVersion::V4(OwnerStatement {
                     elapsed_clock_ms: self.elapsed_clock.read_ms(now),
                     is_stalled: self.elapsed_clock.is_stalled(now),
@@ -311,7 +311,7 @@ impl Node {
         let mut context = Context {
             now,
             identity: &self.identity,
-            role: Role::Observer,
+            role: Role::Passive,
             hop_bound: self.clock.hop_bound,
             common_bound: self.clock.common_bound,
             set_sizes: self.lister.set_sizes,
@@ -328,7 +328,7 @@ impl Node {
             }
             context.role = match number >= self.first_key_tick {
                 true => self.participation.get_role(number),
-                false => Role::Observer,
+                false => Role::Passive,
             };
             tick.advance(&mut context);
             std::mem::replace(&mut context.deadline, Micros::MAX)
@@ -347,7 +347,7 @@ impl Node {
         let applied_tick = self.ledger.get_applied_tick();
         let tip_height = self.ledger.get_tip().map_or(0, |tip| tip.height);
         if self.participation.get_nonce().is_some() {
-            let is_complete = self.history.is_complete_through(tip_height);
+            let is_complete = self.pipeline.is_complete_through(tip_height);
             if is_complete {
                 self.participation.try_rejoin();
                 // Sets that were sent before a quorum has links would only be excluded.
@@ -394,7 +394,7 @@ impl Node {
         // A replica that is a whole latency behind has missed messages, however late it started the tick.
         let missed_tick = (self.get_peers_applied_tick(now)).saturating_sub(TICKS_IN_FLIGHT);
         let first_tick = self.ledger.get_applied_tick() + 1;
-        let last_tick = (first_tick + WINDOW_TICKS - 1).min(self.history.get_known_key_tick());
+        let last_tick = (first_tick + WINDOW_TICKS - 1).min(self.pipeline.get_known_key_tick());
         let requests: Vec<_> = (first_tick..=last_tick)
             .map_while(|number| Some((number, self.ticks.get_tick(number)?)))
             .filter(|(number, tick)| *number <= missed_tick || tick.is_overdue(now, hop_bound))
@@ -409,7 +409,7 @@ impl Node {
         self.cursors.repaired_at = now;
         self.cursors.repair_count += 1;
         // The responses to the repair may use up the budget that both share.
-        (self.history).request_proofs(now, first_tick - 1, &mut self.outbox);
+        (self.pipeline).request_proofs(now, first_tick - 1, &mut self.outbox);
         self.outbox.broadcast(Message::Repair(requests));
         if let Some(vote) = self.finality.get_last_vote(self.identity.replica) {
             self.outbox.broadcast(Message::Finalize(vote));
@@ -418,9 +418,9 @@ impl Node {
 
     /// Raises the horizon, with the next sync if there is one. A successor that resumes abstains up
     /// to it, so it is only a latency ahead of the clock, and the 2 syncs that the next one may take.
-    pub(super) fn extend_reservation(&mut self, now: Micros) {
+    pub(super) fn extend_horizon_record(&mut self, now: Micros) {
         // The first certificate is for the period of the first batch.
-        let base_tick = (self.participation.get_base().view).max(self.history.empty_tick);
+        let base_tick = (self.participation.get_base().view).max(self.pipeline.empty_tick);
         let lead_count = TICKS_IN_FLIGHT + 2 * self.syncs.duration / self.clock.interval;
         let provable_tick = (self.confirmations).get_provable_tick(
             self.ledger.get_applied_tick(),
@@ -432,9 +432,9 @@ impl Node {
             .min(base_tick + MAX_UNCERTIFIED_TICKS)
             .min(self.get_max_budgeted_tick())
             .min(self.upgrades.get_last_tick().unwrap_or(u64::MAX))
-            .min(self.history.get_max_tick());
-        let has_pruned = self.history.advance_checkpoints(now, &mut self.outbox);
-        if let Some(checkpoint) = self.history.checkpoints.replicated {
+            .min(self.pipeline.get_max_tick());
+        let has_pruned = self.pipeline.advance_checkpoints(now, &mut self.outbox);
+        if let Some(checkpoint) = self.pipeline.checkpoints.replicated {
             self.raise_base(checkpoint.batch);
         }
         let (expected_tick, has_sync) = (
@@ -447,7 +447,7 @@ impl Node {
         if let Some(record) = changed.or(has_pruned.then(|| self.participation.get_record())) {
             let retained_tick = record.horizon_tick.max(record.base.view);
             self.outbox
-                .append_record(retained_tick, LogRecord::Reservation(record));
+                .append_record(retained_tick, LogRecord::Horizon(record));
             self.outbox
                 .defer_until_persisted(Deferred::Horizon(record.horizon_tick));
         }

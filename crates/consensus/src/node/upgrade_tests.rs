@@ -4,8 +4,8 @@ use crate::message::{Heartbeat, Message};
 use crate::test_support::{create_identities, get_replica};
 use crate::timing::{FIRST_TICK, PERIOD_TICKS, SILENCE_TIMEOUT};
 use crate::{
-    Action, ExecutionCommand, ExecutionEvent, LogRecord, Micros, Node, Phase, Reservation, SECOND,
-    Settings, StartState, UpgradeStart,
+    Action, ExecutionCommand, ExecutionEvent, HorizonRecord, LogRecord, Micros, Node, Phase,
+    SECOND, Settings, StartState, UpgradeStart,
 };
 use std::sync::Arc;
 use vumara_protocol::{
@@ -61,11 +61,11 @@ fn sign_certificate(indexes: &[usize], statement: UpgradeStatement) -> UpgradeCe
     }
 }
 
-fn start_node(snapshot_tick: u64, upgrade: UpgradeStart, reservation: Reservation) -> Node {
+fn start_node(snapshot_tick: u64, upgrade: UpgradeStart, horizon_record: HorizonRecord) -> Node {
     let start = StartState {
         snapshot: Some(create_image(snapshot_tick, 0)),
         older_snapshots: Vec::new(),
-        records: vec![LogRecord::Reservation(reservation)],
+        records: vec![LogRecord::Horizon(horizon_record)],
         has_version_1_genesis: false,
         upgrade,
         restart_nonce: 1,
@@ -87,7 +87,7 @@ fn list_messages(node: &mut Node, now: Micros) -> Vec<Message> {
 
 #[test]
 fn five_equal_votes_form_a_certificate_which_is_passed_on() {
-    let mut node = start_node(LAST_TICK, create_schedule(), Reservation::default());
+    let mut node = start_node(LAST_TICK, create_schedule(), HorizonRecord::default());
     let statement = create_statement(LAST_TICK, 0);
     for now in [0, SECOND] {
         let expected = Message::UpgradeVote(sign_vote(0, &statement).into());
@@ -119,7 +119,7 @@ fn five_equal_votes_form_a_certificate_which_is_passed_on() {
 
 #[test]
 fn a_state_that_differs_from_the_certified_one_is_not_exported() {
-    let mut node = start_node(LAST_TICK, create_schedule(), Reservation::default());
+    let mut node = start_node(LAST_TICK, create_schedule(), HorizonRecord::default());
     let certificate = sign_certificate(&[1, 2, 3, 4, 5], create_statement(LAST_TICK, 1));
     node.handle_message(
         0,
@@ -144,7 +144,11 @@ fn serve_certificate(
 fn an_unscheduled_upgrade_needs_3_peers_that_serve_it_within_1_s() {
     let [certificate, other] = [LAST_TICK, LAST_TICK + PERIOD_TICKS]
         .map(|tick| sign_certificate(&[1, 2, 3, 4, 5], create_statement(tick, 0)));
-    let mut node = start_node(FIRST_TICK, UpgradeStart::default(), Reservation::default());
+    let mut node = start_node(
+        FIRST_TICK,
+        UpgradeStart::default(),
+        HorizonRecord::default(),
+    );
     serve_certificate(&mut node, 0, &[1, 2, 2], &certificate);
     serve_certificate(&mut node, 0, &[3], &other);
     serve_certificate(&mut node, SECOND, &[4, 5], &certificate);
@@ -166,7 +170,7 @@ fn no_certificate_counts_that_contradicts_the_state_or_lacks_a_quorum() {
         sign_certificate(&[1, 2, 3, 4, 5], create_statement(snapshot_tick, 0)),
         sign_certificate(&[1, 2, 3, 4, 5], create_statement(known_tick, 0)),
     ] {
-        let mut node = start_node(snapshot_tick, create_schedule(), Reservation::default());
+        let mut node = start_node(snapshot_tick, create_schedule(), HorizonRecord::default());
         serve_certificate(&mut node, 0, &[1, 2, 3], &certificate);
         let message = Message::UpgradeCertificate(certificate.clone().into());
         node.handle_message(0, get_replica(1), message);
@@ -182,12 +186,12 @@ fn a_replica_that_missed_the_change_follows_only_a_certificate_that_it_has_asked
         (FIRST_TICK, true, true),
         (LAST_TICK + 1, false, true),
     ] {
-        let reservation = Reservation {
+        let horizon_record = HorizonRecord {
             horizon_tick,
             is_history_lost,
-            ..Reservation::default()
+            ..HorizonRecord::default()
         };
-        let mut node = start_node(FIRST_TICK, UpgradeStart::default(), reservation);
+        let mut node = start_node(FIRST_TICK, UpgradeStart::default(), horizon_record);
         let message = Message::UpgradeCertificate(certificate.clone().into());
         node.handle_message(0, get_replica(1), message);
         assert!(node.export_upgrade(LATER, 0).is_none());
@@ -203,7 +207,7 @@ fn an_upgraded_replica_ignores_the_past_upgrade_and_an_earlier_state() {
         last_batch: Some(create_image(LAST_TICK, 0).checkpoint.batch),
         ..create_schedule()
     };
-    let mut node = start_node(LAST_TICK - PERIOD_TICKS, upgrade, Reservation::default());
+    let mut node = start_node(LAST_TICK - PERIOD_TICKS, upgrade, HorizonRecord::default());
     let is_restore = |it: &Action| matches!(it, Action::Execution(ExecutionCommand::Restore(_)));
     assert!(!node.poll(0).iter().any(is_restore));
     let status = node.get_status(0);
@@ -222,7 +226,7 @@ fn run_after_upgrade(previous_tick: u64, is_admitted: bool, is_scheduled: bool) 
         is_admitted,
         scheduled: None,
     };
-    let mut node = start_node(previous_tick, upgrade, Reservation::default());
+    let mut node = start_node(previous_tick, upgrade, HorizonRecord::default());
     if let Some(upgrade) = create_schedule().scheduled.filter(|_| is_scheduled) {
         node.handle_execution_event(0, ExecutionEvent::UpgradeScheduled(upgrade));
     }
@@ -240,9 +244,9 @@ fn run_after_upgrade(previous_tick: u64, is_admitted: bool, is_scheduled: bool) 
             match action {
                 Action::Persist(sequence) => node.handle_persisted(sequence),
                 Action::Append {
-                    record: LogRecord::Reservation(reservation),
+                    record: LogRecord::Horizon(horizon_record),
                     ..
-                } => horizon_tick = horizon_tick.max(reservation.horizon_tick),
+                } => horizon_tick = horizon_tick.max(horizon_record.horizon_tick),
                 _ => {}
             }
         }

@@ -4,7 +4,7 @@ use super::Node;
 use super::receiving::{Violation, require};
 use crate::message::Message;
 use crate::timing::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, VOTE_LIFETIME};
-use crate::{LogRecord, Micros, Reservation, SECOND};
+use crate::{HorizonRecord, LogRecord, Micros, SECOND};
 use std::sync::Arc;
 use vumara_protocol::{
     AGREEMENT_QUORUM, Batch, BatchId, MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ScheduledUpgrade,
@@ -48,7 +48,7 @@ pub struct UpgradeExport {
 impl LogRecord {
     /// Returns the first record of a release that continues after `last_batch`.
     pub fn create_release_start(last_batch: BatchId, is_history_lost: bool) -> Self {
-        Self::Reservation(Reservation {
+        Self::Horizon(HorizonRecord {
             horizon_tick: last_batch.view,
             floor_tick: 0,
             is_history_lost,
@@ -196,7 +196,7 @@ impl Node {
         let held_tick = (upgrades.certificate.as_ref())
             .map_or(upgrades.previous_tick, |it| it.0.statement.get_last_tick());
         if tick > held_tick
-            && (is_scheduled || tick > self.history.get_known_key_tick())
+            && (is_scheduled || tick > self.pipeline.get_known_key_tick())
             && certificate.verify(&self.identity.cluster).is_ok()
             && (is_scheduled || upgrades.record_served(now, peer, statement))
         {
@@ -210,7 +210,7 @@ impl Node {
         let Some(upgrade) = &upgrades.scheduled else {
             return;
         };
-        let image = (self.history.checkpoints).find_image_at_tick(upgrade.last_tick);
+        let image = (self.pipeline.checkpoints).find_image_at_tick(upgrade.last_tick);
         let signed = (upgrades.votes[own_index].as_ref()).map(|vote| vote.statement.checkpoint);
         if let Some(image) = image.filter(|image| signed != Some(image.checkpoint))
             && upgrades.certificate.is_none()
@@ -242,11 +242,11 @@ impl Node {
     /// A replica that is about to have the last state waits for it, which is faster than a transfer.
     pub fn export_upgrade(&self, now: Micros, archived_height: u64) -> Option<UpgradeExport> {
         let (certificate, received_at) = self.upgrades.certificate.as_ref()?;
-        let (checkpoint, chain) = (certificate.statement.checkpoint, &self.history.chain);
-        let snapshot = (self.history.checkpoints)
+        let (checkpoint, chain) = (certificate.statement.checkpoint, &self.pipeline.chain);
+        let snapshot = (self.pipeline.checkpoints)
             .find_image_at_tick(checkpoint.batch.view)
             .filter(|image| image.checkpoint == checkpoint);
-        let timeout = match self.history.execution.dispatched {
+        let timeout = match self.pipeline.execution.dispatched {
             _ if snapshot.is_some() => 0,
             Some(batch) if batch == checkpoint.batch => SNAPSHOT_TIMEOUT,
             _ => SILENCE_TIMEOUT,

@@ -79,7 +79,7 @@ fn checkpoint_votes_of_successive_liars_certify_nothing() {
             let vote = Message::Checkpoint(CheckpointVote::sign(liar, checkpoint));
             vec![vote, Message::Heartbeat(heartbeat)]
         });
-        node.history.checkpoints.certified.is_some()
+        node.pipeline.checkpoints.certified.is_some()
     });
 }
 
@@ -101,7 +101,7 @@ fn proof_of_a_checkpoint_needs_4_valid_signers_and_2_simultaneous_votes() {
             let proof = Message::Response(Response::Checkpoints(votes.clone()));
             vec![proof, Message::Heartbeat(heartbeat)]
         });
-        node.history.checkpoints.certified.is_some()
+        node.pipeline.checkpoints.certified.is_some()
     };
     assert_only_simultaneous_votes_count(|timing| is_certified(timing, 2, 4));
     assert!(!is_certified(Timing::Simultaneous, 2, 3));
@@ -132,7 +132,7 @@ fn results_of_successive_liars_raise_no_alarm() {
             heartbeat.results.push((batch.height, 1));
             vec![Message::Heartbeat(heartbeat)]
         });
-        node.history.execution.dispatched = Some(batch);
+        node.pipeline.execution.dispatched = Some(batch);
         // A replica that lags executes the batch when every vote has expired.
         let (now, result) = (now + VOTE_LIFETIME, Some(2));
         node.handle_execution_event(now, ExecutionEvent::Executed { batch, result });

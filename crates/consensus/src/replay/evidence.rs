@@ -17,7 +17,7 @@ use vumara_protocol::{
 pub struct Evidence<'a> {
     cluster: &'a Cluster,
     bodies: BTreeMap<BatchId, Arc<Batch>>,
-    /// Per survivor, its unverified notarizations and finalizations, highest view first.
+    /// Per survivor, its unverified notarizations and finalizations, highest tick first.
     certificates: Vec<Vec<(BatchId, Certificate)>>,
     /// The unverified sets and statements, from which the batches after a certificate follow.
     tick_records: Vec<LogRecord>,
@@ -126,10 +126,10 @@ impl<'a> Evidence<'a> {
         self.certified_checkpoints.contains(checkpoint)
     }
 
-    /// Returns the batch of the highest view that is proven notarized and that `is_usable` accepts.
+    /// Returns the batch of the highest tick that is proven notarized and that `is_usable` accepts.
     ///
-    /// Views decide, not heights: every batch that is notarized at or above a final batch's view
-    /// extends that batch, whereas a higher batch of an earlier view may be on an abandoned branch.
+    /// Ticks decide, not heights: every batch that is notarized at or above a final batch's tick
+    /// extends that batch, whereas a higher batch of an earlier tick may be on an abandoned branch.
     fn find_highest(&self, is_usable: impl Fn(&BatchId) -> bool) -> Option<BatchId> {
         let notarized = (self.certificates.iter())
             .filter_map(|list| self.find_verified(list, |batch, _| is_usable(batch)));
@@ -152,7 +152,7 @@ impl<'a> Evidence<'a> {
         bases: &BTreeSet<BatchId>,
     ) -> Result<Option<BatchChain>, ConflictingHistories> {
         let mut connected = bases.clone();
-        // Identifiers sort by view, so a genuine parent precedes its children.
+        // Identifiers sort by tick, so a genuine parent precedes its children.
         for (id, batch) in &self.bodies {
             if connected.contains(&batch.parent()) {
                 connected.insert(*id);
@@ -233,10 +233,10 @@ impl<'a> Evidence<'a> {
     /// Refuses to choose between histories, which exist only after more than 2 faults.
     fn check_finalizations(&self, chain: &BatchChain) -> Result<(), ConflictingHistories> {
         let ids: BTreeSet<_> = chain.batches.iter().map(|batch| batch.id()).collect();
-        let views = chain.base.view..=chain.get_tip().view;
+        let ticks = chain.base.view..=chain.get_tip().view;
         let is_conflicting = |batch: &BatchId, certificate: &Certificate| {
             matches!(certificate.statement, Statement::Finalize(_))
-                && views.contains(&batch.view)
+                && ticks.contains(&batch.view)
                 && *batch != chain.base
                 && !ids.contains(batch)
         };

@@ -45,7 +45,7 @@ impl<'a> LoggedTicks<'a> {
         for record in log {
             match record {
                 LogRecord::Certificate(held)
-                    if !has_predecessor && held.statement.view() < FIRST_TICK =>
+                    if !has_predecessor && held.statement.tick() < FIRST_TICK =>
                 {
                     has_predecessor = held.verify(cluster).is_ok();
                 }

@@ -38,7 +38,7 @@ use vumara_protocol::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
     /// Nothing.
-    Observer,
+    Passive,
     /// Only votes and an abstention, because an earlier process may have sent a set and an echo.
     Abstainer,
     /// Everything.

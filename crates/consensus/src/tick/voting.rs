@@ -13,7 +13,7 @@ use vumara_protocol::{Ballot, Claim, MATCH_QUORUM, ReplicaId, ReplicaMask, TickS
 impl Tick {
     /// Signs every vote that is due, with one statement per ballot, and logs it with its evidence.
     pub(super) fn cast_votes(&mut self, context: &mut Context<'_>) {
-        if context.role == Role::Observer {
+        if context.role == Role::Passive {
             return;
         }
         let mut votes = BTreeMap::<Ballot, [ReplicaMask; 2]>::new();

@@ -1,6 +1,6 @@
 //! Framing, authentication and the limits of a connection.
 
-use crate::driver::{Link, Replica, get_tables};
+use crate::driver::{Connection, Replica, get_tables};
 use crate::inputs::*;
 use proptest::prelude::*;
 use vumara_authority::SensorState::Clear;
@@ -18,20 +18,20 @@ proptest! {
     #[test]
     fn stream_may_be_split_anywhere(read_lengths in prop::collection::vec(1..70usize, 1..20)) {
         let mut replica = Replica::start();
-        let link = replica.connect();
+        let connection = replica.connect();
         let inputs = [
             create_open(1, 0, 1),
             create_move(TRAINS[0], 1, &[1; 64]),
             create_report(1, 1, Clear),
         ];
-        let stream = inputs.each_ref().map(|input| link.encode_frame(input)).join(&PING_FRAME[..]);
+        let stream = inputs.each_ref().map(|input| connection.encode_frame(input)).join(&PING_FRAME[..]);
         let mut remainder = &stream[..];
         for &length in read_lengths.iter().cycle().take(stream.len()) {
             let bytes = remainder.split_off(..length.min(remainder.len())).unwrap();
-            replica.send_bytes(link, bytes).unwrap();
+            replica.send_bytes(connection, bytes).unwrap();
         }
         prop_assert_eq!(&replica.pool, &inputs);
-        prop_assert_eq!(replica.read_bytes(link), PONG_FRAME.repeat(2));
+        prop_assert_eq!(replica.read_bytes(connection), PONG_FRAME.repeat(2));
     }
 
     #[test]
@@ -41,10 +41,10 @@ proptest! {
         body in prop::collection::vec(0..4u8, 0..200),
     ) {
         let mut replica = Replica::start();
-        let link = replica.connect();
+        let connection = replica.connect();
         let bytes = [&length_field.to_le_bytes()[..], &[frame_type], &body].concat();
-        let _ = replica.send_bytes(link, &bytes);
-        prop_assert!(replica.pool.is_empty() && !replica.get_endpoint(link).is_authenticated(link.id));
+        let _ = replica.send_bytes(connection, &bytes);
+        prop_assert!(replica.pool.is_empty() && !replica.get_endpoint(connection).is_authenticated(connection.id));
     }
 }
 
@@ -52,12 +52,15 @@ proptest! {
 fn no_bit_of_an_input_frame_can_be_changed() {
     let (mut replica, request) = (Replica::start(), create_move(TRAINS[0], 1, &[0, 1]));
     for bit_index in 0..8 * replica.connect().encode_frame(&request).len() {
-        let link = replica.connect();
-        let mut frame = link.encode_frame(&request);
+        let connection = replica.connect();
+        let mut frame = connection.encode_frame(&request);
         frame[bit_index / 8] ^= 1 << (bit_index % 8);
         // The padding completes a frame whose length field grew.
         frame.resize(1 << 16, 0);
-        assert!(replica.send_bytes(link, &frame).is_err(), "{bit_index}");
+        assert!(
+            replica.send_bytes(connection, &frame).is_err(),
+            "{bit_index}"
+        );
     }
     assert_eq!(replica.pool, []);
 }
@@ -100,13 +103,16 @@ fn bad_frame_closes_only_its_own_connection() {
         .map(|(frame, expected)| (replica.connect(), frame.to_vec(), *expected))
         .collect();
     for (input, expected) in bad_inputs {
-        let link = replica.connect();
-        cases.push((link, link.encode_frame(&input), expected));
+        let connection = replica.connect();
+        cases.push((connection, connection.encode_frame(&input), expected));
     }
-    for (link, frame, expected) in cases {
-        let message = replica.send_bytes(link, &frame).unwrap_err().to_string();
+    for (connection, frame, expected) in cases {
+        let message = replica
+            .send_bytes(connection, &frame)
+            .unwrap_err()
+            .to_string();
         assert!(message.contains(expected), "{message}");
-        let result = replica.send_bytes(link, &PING_FRAME);
+        let result = replica.send_bytes(connection, &PING_FRAME);
         assert!(matches!(result, Err(ConnectionError::Closed)));
     }
     assert_eq!(replica.pool, []);
@@ -116,25 +122,25 @@ fn bad_frame_closes_only_its_own_connection() {
 #[test]
 fn device_outside_the_roster_is_rate_limited_and_authenticates_no_connection() {
     let mut replica = Replica::start().populate();
-    let link = replica.connect();
-    let frame = link.encode_frame(&create_open(13, 0, 1));
+    let connection = replica.connect();
+    let frame = connection.encode_frame(&create_open(13, 0, 1));
     let frame_count = INPUT_LIMIT + MAX_EXCESS_BYTES_PER_WINDOW / 64;
-    (replica.send_bytes(link, &frame.repeat(frame_count))).unwrap();
+    (replica.send_bytes(connection, &frame.repeat(frame_count))).unwrap();
     assert_eq!(replica.pool, []);
     let now = replica.now;
-    let endpoint = replica.get_endpoint(link);
-    assert!(!endpoint.is_authenticated(link.id));
-    assert!(endpoint.get_resume_time(link.id, now).is_some());
+    let endpoint = replica.get_endpoint(connection);
+    assert!(!endpoint.is_authenticated(connection.id));
+    assert!(endpoint.get_resume_time(connection.id, now).is_some());
 }
 
 /// Opens a connection to endpoint 0, and sends one report for each of `devices`.
-fn connect_sensors(replica: &mut Replica, devices: &[u32]) -> Link {
+fn connect_sensors(replica: &mut Replica, devices: &[u32]) -> Connection {
     // Connections alternate between 2 endpoints.
-    let [link, _] = [(); 2].map(|()| replica.connect());
+    let [connection, _] = [(); 2].map(|()| replica.connect());
     for &device in devices {
-        replica.send_input(link, &create_report(device, 2, Clear));
+        replica.send_input(connection, &create_report(device, 2, Clear));
     }
-    link
+    connection
 }
 
 fn close_surplus_connections(replica: &mut Replica) -> Vec<ConnectionId> {
@@ -165,9 +171,9 @@ fn only_the_oldest_connections_of_one_sender_are_surplus() {
 fn closed_connections_displace_no_open_one() {
     let mut replica = Replica::start();
     for index in 0..2 * MAX_CONNECTIONS_PER_SENDER {
-        let link = connect_sensors(&mut replica, &[1]);
+        let connection = connect_sensors(&mut replica, &[1]);
         if index > 0 {
-            replica.endpoints[0].close_connection(link.id);
+            replica.endpoints[0].close_connection(connection.id);
         }
     }
     assert_eq!(close_surplus_connections(&mut replica), []);
@@ -189,8 +195,8 @@ fn colluding_devices_keep_no_more_connections_together_than_separately() {
 fn reconnecting_does_not_renew_the_rate_limit_nor_suspend_a_gateway() {
     let mut replica = Replica::start();
     for _ in 0..100 {
-        let link = connect_sensors(&mut replica, &[1; INPUT_LIMIT]);
-        replica.endpoints[0].close_connection(link.id);
+        let connection = connect_sensors(&mut replica, &[1; INPUT_LIMIT]);
+        replica.endpoints[0].close_connection(connection.id);
     }
     let suspended_count = 100 - MAX_CONNECTIONS_PER_SENDER;
     assert_eq!(
@@ -211,44 +217,47 @@ fn reconnecting_does_not_renew_the_rate_limit_nor_suspend_a_gateway() {
 #[test]
 fn connection_is_listed_once_per_new_output() {
     let mut replica = Replica::start().populate();
-    let link = replica.connect();
+    let connection = replica.connect();
     let pop_twice = |replica: &mut Replica| [(); 2].map(|()| replica.endpoints[0].pop_writable());
-    assert_eq!(pop_twice(&mut replica), [Some(link.id), None]);
+    assert_eq!(pop_twice(&mut replica), [Some(connection.id), None]);
     let reports = [1, 2].map(|device| create_report(device, 2, Clear));
     reports
         .iter()
-        .for_each(|input| replica.send_input(link, input));
-    assert!(replica.endpoints[0].is_authenticated(link.id));
+        .for_each(|input| replica.send_input(connection, input));
+    assert!(replica.endpoints[0].is_authenticated(connection.id));
     assert_eq!(pop_twice(&mut replica), [None, None]);
     replica.execute_batch(reports);
-    assert_eq!(pop_twice(&mut replica), [Some(link.id), None]);
-    replica.send_bytes(link, &PING_FRAME).unwrap();
-    assert_eq!(pop_twice(&mut replica), [Some(link.id), None]);
+    assert_eq!(pop_twice(&mut replica), [Some(connection.id), None]);
+    replica.send_bytes(connection, &PING_FRAME).unwrap();
+    assert_eq!(pop_twice(&mut replica), [Some(connection.id), None]);
 
-    let endpoint = replica.get_endpoint(link);
-    let output = endpoint.get_output(link.id).to_vec();
+    let endpoint = replica.get_endpoint(connection);
+    let output = endpoint.get_output(connection.id).to_vec();
     for sent_count in 1..=output.len() {
-        endpoint.consume_output(link.id, 1);
-        assert_eq!(endpoint.get_output(link.id), &output[sent_count..]);
+        endpoint.consume_output(connection.id, 1);
+        assert_eq!(endpoint.get_output(connection.id), &output[sent_count..]);
     }
 }
 
 #[test]
 fn rate_limit_counts_per_device_keys_and_connection() {
     let mut replica = Replica::start();
-    let (link, other_link) = (replica.connect(), replica.connect());
+    let (connection, other_link) = (replica.connect(), replica.connect());
     let report = create_report(1, 1, Clear);
     for _ in 0..2 * INPUT_LIMIT {
-        replica.send_input(link, &report);
+        replica.send_input(connection, &report);
     }
     assert_eq!(replica.pool.len(), INPUT_LIMIT);
     replica.send_input(other_link, &report);
-    replica.send_input(link, &create_report(2, 1, Clear));
-    replica.send_input(link, &edit_header(&report, |header| header.generation = 1));
+    replica.send_input(connection, &create_report(2, 1, Clear));
+    replica.send_input(
+        connection,
+        &edit_header(&report, |header| header.generation = 1),
+    );
     replica.now += RATE_WINDOW_US;
-    replica.send_input(link, &report);
+    replica.send_input(connection, &report);
     assert_eq!(replica.pool.len(), INPUT_LIMIT + 4);
-    let statistics = replica.get_endpoint(link).statistics();
+    let statistics = replica.get_endpoint(connection).statistics();
     assert_eq!(statistics.dropped_input_count, INPUT_LIMIT as u64);
 }
 
@@ -259,17 +268,22 @@ fn gateway_carries_50_000_devices_on_one_tick_beside_a_flooding_one() {
         ..ROSTER
     };
     let mut replica = Replica::start_with(roster, get_tables());
-    let link = replica.connect();
+    let connection = replica.connect();
     let opens: Vec<_> = (1..=50_000).map(|id| create_open(id, 0, 1)).collect();
     let mut stream = Vec::new();
     for (index, open) in opens.iter().enumerate() {
-        stream.extend(link.encode_frame(open));
+        stream.extend(connection.encode_frame(open));
         if index > 100 {
-            stream.extend(link.encode_frame(&create_report(0, index as u32, Clear)));
+            stream.extend(connection.encode_frame(&create_report(0, index as u32, Clear)));
         }
     }
-    replica.send_bytes(link, &stream).unwrap();
-    assert_eq!(replica.get_endpoint(link).get_resume_time(link.id, 0), None);
+    replica.send_bytes(connection, &stream).unwrap();
+    assert_eq!(
+        replica
+            .get_endpoint(connection)
+            .get_resume_time(connection.id, 0),
+        None
+    );
     let (flood, accepted): (Vec<_>, Vec<_>) =
         (replica.pool.drain(..)).partition(|input| input.header.device.0 == 0);
     assert!(accepted == opens);
@@ -279,7 +293,7 @@ fn gateway_carries_50_000_devices_on_one_tick_beside_a_flooding_one() {
         flood.len()
     );
     replica.execute_batch(opens);
-    assert_eq!(replica.read_bytes(link).len(), 50_000 * 48);
+    assert_eq!(replica.read_bytes(connection).len(), 50_000 * 48);
 }
 
 #[test]
@@ -290,30 +304,44 @@ fn flooding_connection_is_paused_until_the_next_window() {
         (&[1, 2], MAX_GATEWAY_EXCESS_BYTES_PER_WINDOW),
     ] {
         let mut replica = Replica::start();
-        let link = connect_sensors(&mut replica, devices);
+        let connection = connect_sensors(&mut replica, devices);
         let flood = PING_FRAME.repeat(INPUT_LIMIT + max_excess_bytes / 64);
-        replica.send_bytes(link, &flood).unwrap();
-        assert_eq!(replica.get_endpoint(link).get_resume_time(link.id, 1), None);
-        replica.send_bytes(link, &PING_FRAME).unwrap();
-        assert_eq!(replica.read_bytes(link), PONG_FRAME.repeat(INPUT_LIMIT));
-        let endpoint = replica.get_endpoint(link);
-        assert_eq!(endpoint.get_resume_time(link.id, 1), Some(RATE_WINDOW_US));
-        assert_eq!(endpoint.get_resume_time(link.id, RATE_WINDOW_US), None);
+        replica.send_bytes(connection, &flood).unwrap();
+        assert_eq!(
+            replica
+                .get_endpoint(connection)
+                .get_resume_time(connection.id, 1),
+            None
+        );
+        replica.send_bytes(connection, &PING_FRAME).unwrap();
+        assert_eq!(
+            replica.read_bytes(connection),
+            PONG_FRAME.repeat(INPUT_LIMIT)
+        );
+        let endpoint = replica.get_endpoint(connection);
+        assert_eq!(
+            endpoint.get_resume_time(connection.id, 1),
+            Some(RATE_WINDOW_US)
+        );
+        assert_eq!(
+            endpoint.get_resume_time(connection.id, RATE_WINDOW_US),
+            None
+        );
     }
 }
 
 #[test]
 fn output_of_a_device_that_never_reads_is_bounded() {
     let mut replica = Replica::start().populate();
-    let (link, executed) = (replica.connect(), create_report(1, 1, Clear));
+    let (connection, executed) = (replica.connect(), create_report(1, 1, Clear));
     for _ in 0..10_000 {
         replica.now += RATE_WINDOW_US;
-        replica.send_input(link, &executed);
+        replica.send_input(connection, &executed);
         replica.poll_executor();
     }
-    let unsent_count = replica.read_bytes(link).len();
+    let unsent_count = replica.read_bytes(connection).len();
     assert!((MIN_OUTPUT_LIMIT_BYTES..MIN_OUTPUT_LIMIT_BYTES + 48).contains(&unsent_count));
-    assert!(replica.exchange_input(link, &executed).is_some());
+    assert!(replica.exchange_input(connection, &executed).is_some());
 }
 
 #[test]
@@ -327,9 +355,9 @@ fn the_buffers_of_all_connections_without_a_key_are_bounded_together() {
     for count in [2_000, 2_000] {
         assert_eq!(replica.get_endpoint(device).list_costly_connections(), []);
         for _ in 0..count {
-            let link = replica.connect();
-            replica.send_bytes(link, &incomplete_frame).unwrap();
-            expected.push(link.id);
+            let connection = replica.connect();
+            replica.send_bytes(connection, &incomplete_frame).unwrap();
+            expected.push(connection.id);
         }
     }
     let lists = replica
@@ -344,12 +372,12 @@ fn the_buffers_of_all_connections_without_a_key_are_bounded_together() {
 #[test]
 fn key_requests_are_limited_per_frame_and_per_window() {
     let mut replica = Replica::start();
-    let link = replica.connect();
+    let connection = replica.connect();
     let mut request_keys = |key_count| {
         let mut bytes = Vec::new();
         KeyRequestFrame::write_frame(&mut bytes, &vec![(DeviceId(u32::MAX), u16::MAX); key_count]);
-        let result = replica.send_bytes(link, &bytes);
-        result.map(|_| replica.read_bytes(link).len())
+        let result = replica.send_bytes(connection, &bytes);
+        result.map(|_| replica.read_bytes(connection).len())
     };
     for _ in 0..MAX_KEYS_PER_WINDOW / MAX_REQUESTED_KEY_COUNT {
         assert_eq!(

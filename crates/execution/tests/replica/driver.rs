@@ -19,12 +19,12 @@ use vumara_protocol::{
 pub const REPLICA: ReplicaId = ReplicaId::FIRST;
 
 #[derive(Clone, Copy)]
-pub struct Link {
+pub struct Connection {
     pub id: ConnectionId,
     pub challenge: Challenge,
 }
 
-impl Link {
+impl Connection {
     pub fn encode_frame(&self, input: &Input) -> Vec<u8> {
         let header = &input.header;
         let key = get_master_secret(REPLICA).derive_key(header.device, header.generation);
@@ -149,34 +149,40 @@ impl Replica {
     }
 
     /// Opens a connection, alternating between the threads, and leaves its `Hello` unread.
-    pub fn connect_with(&mut self, challenge: Challenge) -> Link {
+    pub fn connect_with(&mut self, challenge: Challenge) -> Connection {
         let serial = self.connection_count;
         self.connection_count += 1;
         let id = self.endpoints[serial as usize % 2].open_connection(serial, challenge);
         let id = id.unwrap();
-        Link { id, challenge }
+        Connection { id, challenge }
     }
 
-    pub fn connect(&mut self) -> Link {
-        let link = self.connect_with(Challenge(self.connection_count.to_le_bytes()));
-        self.read_bytes(link);
-        link
+    pub fn connect(&mut self) -> Connection {
+        let connection = self.connect_with(Challenge(self.connection_count.to_le_bytes()));
+        self.read_bytes(connection);
+        connection
     }
 
-    pub fn get_endpoint(&mut self, link: Link) -> &mut DeviceEndpoint {
-        &mut self.endpoints[link.id.thread_index()]
+    pub fn get_endpoint(&mut self, connection: Connection) -> &mut DeviceEndpoint {
+        &mut self.endpoints[connection.id.thread_index()]
     }
 
-    pub fn send_bytes(&mut self, link: Link, bytes: &[u8]) -> Result<(), ConnectionError> {
+    pub fn send_bytes(
+        &mut self,
+        connection: Connection,
+        bytes: &[u8],
+    ) -> Result<(), ConnectionError> {
         let (mut received, now) = (Received::default(), self.now);
-        let result = (self.get_endpoint(link)).handle_bytes(link.id, now, bytes, &mut received);
+        let result =
+            (self.get_endpoint(connection)).handle_bytes(connection.id, now, bytes, &mut received);
         self.pool.extend(received.inputs.to_vec());
         self.executor.add_arrivals(&mut received.arrivals);
         result
     }
 
-    pub fn send_input(&mut self, link: Link, input: &Input) {
-        self.send_bytes(link, &link.encode_frame(input)).unwrap();
+    pub fn send_input(&mut self, connection: Connection, input: &Input) {
+        self.send_bytes(connection, &connection.encode_frame(input))
+            .unwrap();
     }
 
     pub fn set_replying(&mut self, is_enabled: bool) {
@@ -232,28 +238,28 @@ impl Replica {
         }
     }
 
-    pub fn read_bytes(&mut self, link: Link) -> Vec<u8> {
-        let endpoint = self.get_endpoint(link);
-        let bytes = endpoint.get_output(link.id).to_vec();
-        endpoint.consume_output(link.id, bytes.len());
+    pub fn read_bytes(&mut self, connection: Connection) -> Vec<u8> {
+        let endpoint = self.get_endpoint(connection);
+        let bytes = endpoint.get_output(connection.id).to_vec();
+        endpoint.consume_output(connection.id, bytes.len());
         bytes
     }
 
     /// Waits for the next signature on stored answers, then reads and verifies all replies.
-    pub fn read_replies(&mut self, link: Link) -> Vec<Reply> {
+    pub fn read_replies(&mut self, connection: Connection) -> Vec<Reply> {
         self.now += RESIGN_INTERVAL_US;
         self.poll_executor();
-        let bytes = self.read_bytes(link);
+        let bytes = self.read_bytes(connection);
         let mut remainder = &bytes[..];
         let frames = std::iter::from_fn(|| ReplicaFrame::parse(&mut remainder).unwrap());
         frames.map(|frame| self.verify_frame(frame)).collect()
     }
 
     /// Sends `input`, executes it alone, and returns its reply if there is one.
-    pub fn exchange_input(&mut self, link: Link, input: &Input) -> Option<Reply> {
-        self.send_input(link, input);
+    pub fn exchange_input(&mut self, connection: Connection, input: &Input) -> Option<Reply> {
+        self.send_input(connection, input);
         self.execute_batch([input.clone()]);
-        let mut replies = self.read_replies(link);
+        let mut replies = self.read_replies(connection);
         assert!(replies.len() <= 1, "replies={replies:?}");
         replies
             .pop()

@@ -152,13 +152,13 @@ fn start_replica(defect: Defect) -> (Replica, Arc<AtomicBool>) {
 
 /// Requires the last event to be the only failure, and the replica to stay silent afterwards.
 fn assert_failed(replica: &mut Replica, expected_height: u64, expected_reason: &str) {
-    let link = replica.connect();
+    let connection = replica.connect();
     let stored_inputs = [
         create_registration(TRAINS[1], 1, 4),
         create_report(7, 1, SensorState::Clear),
     ];
     for input in stored_inputs.into_iter().chain([create_open(6, 1, 9)]) {
-        assert_eq!(replica.exchange_input(link, &input), None);
+        assert_eq!(replica.exchange_input(connection, &input), None);
     }
     let Some(ExecutionEvent::Failed { height, reason }) = replica.events.last() else {
         panic!("events={:?}", replica.events);
@@ -209,11 +209,11 @@ fn large_batch_is_answered_unless_one_request_fails() {
         let mut inputs = Vec::from_iter(
             (0..TRAIN_COUNT).map(|it| create_move(get_device(it), 2, &[2 * it, 2 * it + 1])),
         );
-        let link = replica.connect();
-        (inputs.iter().step_by(37)).for_each(|input| replica.send_input(link, input));
+        let connection = replica.connect();
+        (inputs.iter().step_by(37)).for_each(|input| replica.send_input(connection, input));
         inputs.push(create_report(1, 2, SensorState::Occupied));
         replica.execute_batch(inputs);
-        let replies = replica.read_replies(link);
+        let replies = replica.read_replies(connection);
         match (expected_reason, replica.events.last()) {
             (Some(expected), Some(ExecutionEvent::Failed { reason, .. })) => {
                 assert!(reason.contains(expected), "{reason}");
@@ -244,21 +244,21 @@ fn failed_batch_releases_no_answer_and_is_answered_after_a_restore() {
         (Defect::OversizedReply, "exceeds max_byte_count=20000"),
     ] {
         let (mut replica, is_active) = start_replica(defect);
-        let (image, link) = (replica.take_snapshot(), replica.connect());
+        let (image, connection) = (replica.take_snapshot(), replica.connect());
         for input in list_critical_inputs() {
-            replica.send_input(link, &input);
+            replica.send_input(connection, &input);
         }
         is_active.store(true, Relaxed);
         let batch = replica.create_batch(list_critical_inputs());
         replica.submit_batch(batch, true);
-        assert_eq!(replica.read_replies(link), []);
+        assert_eq!(replica.read_replies(connection), []);
         assert!(replica.executor.poll(0).checkpoint_jobs.is_empty());
         assert_failed(&mut replica, 5, expected_reason);
 
         is_active.store(false, Relaxed);
         replica.restore_image(image);
         replica.execute_batch(list_critical_inputs());
-        let replies = replica.read_replies(link);
+        let replies = replica.read_replies(connection);
         assert_eq!(replies.len(), 4);
         assert_eq!(replies[2].list_held_blocks(), [0, 1]);
     }
@@ -272,13 +272,13 @@ fn withheld_grant_is_not_signed_later_as_an_old_one() {
     ];
     for later_input in later_inputs {
         let (mut replica, is_active) = start_replica(Defect::WithheldGrant);
-        let link = replica.connect();
+        let connection = replica.connect();
         is_active.store(true, Relaxed);
-        let reply = replica.exchange_input(link, &create_move(TRAINS[0], 2, &[0, 1, 2]));
+        let reply = replica.exchange_input(connection, &create_move(TRAINS[0], 2, &[0, 1, 2]));
         assert_eq!(reply.unwrap().list_held_blocks(), [0]);
         is_active.store(false, Relaxed);
         replica.execute_batch([create_report(2, 2, SensorState::Occupied)]);
-        assert_eq!(replica.exchange_input(link, &later_input), None);
+        assert_eq!(replica.exchange_input(connection, &later_input), None);
         assert_failed(&mut replica, 6, "vetoed");
     }
 }

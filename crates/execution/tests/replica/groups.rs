@@ -1,6 +1,6 @@
 //! Group frames: what they authenticate, and that they stand for the same single frames.
 
-use crate::driver::{Link, REPLICA, Replica};
+use crate::driver::{Connection, REPLICA, Replica};
 use crate::inputs::*;
 use crate::keys::get_master_secret;
 use vumara_authority::SensorState;
@@ -12,22 +12,22 @@ use vumara_protocol::frame::{
 use vumara_protocol::{Input, MacTag};
 
 /// Returns the frame of `inputs`, with the tags of only `tagged_inputs`.
-fn encode_group(link: Link, inputs: &[Input], tagged_inputs: &[Input]) -> Vec<u8> {
+fn encode_group(connection: Connection, inputs: &[Input], tagged_inputs: &[Input]) -> Vec<u8> {
     let (mut group, mut frame) = (InputGroup::default(), Vec::new());
     (inputs.iter().cloned()).for_each(|input| group.push_input(input));
     let (tagged_inputs, secret) = (tagged_inputs.iter().collect(), get_master_secret(REPLICA));
     group.write_frame(
         &mut frame,
-        sum_input_tags(&tagged_inputs, &secret, link.challenge),
+        sum_input_tags(&tagged_inputs, &secret, connection.challenge),
     );
     frame
 }
 
-fn connect_gateway(replica: &mut Replica, grouping: Grouping) -> Link {
-    let (link, mut frame) = (replica.connect(), Vec::new());
+fn connect_gateway(replica: &mut Replica, grouping: Grouping) -> Connection {
+    let (connection, mut frame) = (replica.connect(), Vec::new());
     grouping.write_frame(&mut frame);
-    replica.send_bytes(link, &frame).unwrap();
-    link
+    replica.send_bytes(connection, &frame).unwrap();
+    connection
 }
 
 fn list_reports(sequence: u32) -> Vec<Input> {
@@ -93,9 +93,10 @@ fn gateway_without_a_key_cannot_add_an_input() {
     let inputs = list_reports(2);
     for copy_count in [1, 2, 128] {
         let mut replica = Replica::start().populate();
-        let link = replica.connect();
+        let connection = replica.connect();
         let forged = [&inputs[..7], &vec![inputs[7].clone(); copy_count]].concat();
-        let result = replica.send_bytes(link, &encode_group(link, &forged, &inputs[..7]));
+        let result =
+            replica.send_bytes(connection, &encode_group(connection, &forged, &inputs[..7]));
         assert!(matches!(result, Err(ConnectionError::InvalidTagSum(_))));
         assert_eq!(replica.pool, []);
     }
@@ -104,22 +105,22 @@ fn gateway_without_a_key_cannot_add_an_input() {
 #[test]
 fn busy_connection_gets_one_write_per_interval() {
     let mut replica = Replica::start().populate();
-    let link = connect_gateway(&mut replica, Grouping::with_interval(4));
+    let connection = connect_gateway(&mut replica, Grouping::with_interval(4));
     let epoch = replica.deployment.cluster.epoch;
     let mut run_step = |now, inputs: Vec<Input>| {
-        (inputs.iter()).for_each(|input| replica.send_input(link, input));
+        (inputs.iter()).for_each(|input| replica.send_input(connection, input));
         let (batch, is_checkpoint) = (replica.create_batch(inputs), false);
         (replica.executor).handle_command(ExecutionCommand::Execute {
             batch,
             is_checkpoint,
         });
         let mut outbox = Outbox::default();
-        outbox.append(&mut replica.executor.poll(now).outboxes[link.id.thread_index()]);
+        outbox.append(&mut replica.executor.poll(now).outboxes[connection.id.thread_index()]);
         let deadline = replica
-            .get_endpoint(link)
+            .get_endpoint(connection)
             .write_paced_answers(now, &mut outbox);
-        let writable = replica.get_endpoint(link).pop_writable();
-        let bytes = writable.map_or(Vec::new(), |_| replica.read_bytes(link));
+        let writable = replica.get_endpoint(connection).pop_writable();
+        let bytes = writable.map_or(Vec::new(), |_| replica.read_bytes(connection));
         (split_groups(&bytes, epoch).1, deadline)
     };
     let due_us = 4_000;
@@ -142,7 +143,7 @@ fn busy_connection_gets_one_write_per_interval() {
 #[test]
 fn only_unchanged_reports_are_shed() {
     let mut replica = Replica::start().populate();
-    let (link, mut inputs) = (replica.connect(), list_reports(2));
+    let (connection, mut inputs) = (replica.connect(), list_reports(2));
     inputs[7].header.value |= vumara_protocol::REPORT_CHANGED_FLAG;
     inputs.push(create_move(8, 2, &[0]));
     let mut received = Received {
@@ -150,10 +151,10 @@ fn only_unchanged_reports_are_shed() {
         ..Received::default()
     };
     let (frame, endpoint) = (
-        encode_group(link, &inputs, &inputs),
-        replica.get_endpoint(link),
+        encode_group(connection, &inputs, &inputs),
+        replica.get_endpoint(connection),
     );
-    (endpoint.handle_bytes(link.id, 0, &frame, &mut received)).unwrap();
+    (endpoint.handle_bytes(connection.id, 0, &frame, &mut received)).unwrap();
     assert_eq!(received.inputs.to_vec(), inputs[7..]);
     assert_eq!(endpoint.statistics().shed_input_count, 7);
 }

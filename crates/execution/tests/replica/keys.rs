@@ -31,8 +31,10 @@ pub fn build_line(block_count: u32) -> Layout {
         builder.add_boundary(Point { x_m, y_m: 0.0 }).unwrap();
     }
     for index in 0..block_count {
-        let links = [(index, index + 1)];
-        builder.add_block(&index.to_string(), 500, &links).unwrap();
+        let connections = [(index, index + 1)];
+        builder
+            .add_block(&index.to_string(), 500, &connections)
+            .unwrap();
     }
     builder.build().unwrap()
 }

@@ -1,6 +1,6 @@
 //! Which devices are notified, when, and on which connection.
 
-use crate::driver::{Link, Replica, get_tables};
+use crate::driver::{Connection, Replica, get_tables};
 use crate::inputs::*;
 use crate::reconfiguration::Fixture;
 use rand::rngs::SmallRng;
@@ -25,7 +25,7 @@ const STOP_ID: RestrictionId = RestrictionId(1);
 /// A replica whose devices share one subscribed connection.
 struct Gateway {
     replica: Replica,
-    link: Link,
+    connection: Connection,
     sequence: u32,
     /// Makes every batch a step of logical time.
     is_stepping: bool,
@@ -43,7 +43,7 @@ impl Gateway {
         let mut replica = Replica::start_with(roster, get_tables());
         replica.execute_batch((0..roster.device_count()).map(|device| create_open(device, 0, 1)));
         let mut gateway = Self {
-            link: connect_subscribed(&mut replica),
+            connection: connect_subscribed(&mut replica),
             replica,
             sequence: 0,
             is_stepping: false,
@@ -72,7 +72,7 @@ impl Gateway {
             if input.header.kind == InputKind::Report {
                 input.header.reference_height = parent.height;
             }
-            self.replica.send_input(self.link, input);
+            self.replica.send_input(self.connection, input);
         }
         inputs.sort_by(Input::compare_for_voting);
         let (inputs, aged_height) = (
@@ -83,12 +83,12 @@ impl Gateway {
             Batch::with_aged_height(parent, parent.view + 1, 0, aged_height, vec![], inputs);
         self.replica.last_batch = batch.id();
         self.replica.submit_batch(Arc::new(batch), false);
-        self.read_notifications(self.link)
+        self.read_notifications(self.connection)
     }
 
-    fn read_notifications(&mut self, link: Link) -> Vec<(u32, bool)> {
+    fn read_notifications(&mut self, connection: Connection) -> Vec<(u32, bool)> {
         self.replica.poll_executor();
-        let (bytes, mut notified) = (self.replica.read_bytes(link), Vec::new());
+        let (bytes, mut notified) = (self.replica.read_bytes(connection), Vec::new());
         let mut remainder = &bytes[..];
         while let Some(frame) = ReplicaFrame::parse(&mut remainder).unwrap() {
             if let ReplicaFrame::Notification(frame) = frame {
@@ -107,7 +107,7 @@ impl Gateway {
         let (mut subscription, mut frame) = (Subscription::NOTIFICATIONS, Vec::new());
         subscription.has_occupations = true;
         subscription.write_frame(&mut frame);
-        self.replica.send_bytes(self.link, &frame).unwrap();
+        self.replica.send_bytes(self.connection, &frame).unwrap();
     }
 
     fn get_reply(&self, train: u32) -> TrainReply {
@@ -125,11 +125,11 @@ impl Gateway {
     }
 }
 
-pub fn connect_subscribed(replica: &mut Replica) -> Link {
-    let (link, mut frame) = (replica.connect(), Vec::new());
+pub fn connect_subscribed(replica: &mut Replica) -> Connection {
+    let (connection, mut frame) = (replica.connect(), Vec::new());
     Subscription::NOTIFICATIONS.write_frame(&mut frame);
-    replica.send_bytes(link, &frame).unwrap();
-    link
+    replica.send_bytes(connection, &frame).unwrap();
+    connection
 }
 
 fn get_reply(state: &StateMachine, train: u32) -> TrainReply {
@@ -272,7 +272,7 @@ fn a_flapping_sensor_is_paced_and_delays_no_stop_order() {
     assert_eq!(deadline, Some(NOTIFICATION_INTERVAL_US));
     gateway.replica.now = NOTIFICATION_INTERVAL_US;
     let expected = [(TRAINS[0], true)];
-    assert_eq!(gateway.read_notifications(gateway.link), expected);
+    assert_eq!(gateway.read_notifications(gateway.connection), expected);
     assert_eq!(gateway.replica.executor.next_deadline(), None);
 
     assert_eq!(flap(&mut gateway, Occupied), 0);
@@ -319,15 +319,15 @@ fn a_completed_removal_notifies_the_sensor_and_the_follower() {
 #[test]
 fn notifications_follow_the_newest_input_to_its_subscribed_connections() {
     let mut gateway = Gateway::start(&[0]);
-    let (old_link, train) = (gateway.link, TRAINS[0]);
+    let (old_link, train) = (gateway.connection, TRAINS[0]);
     let [new_link, probe_link] = [(); 2].map(|()| connect_subscribed(&mut gateway.replica));
     let unsubscribed_link = gateway.replica.connect();
-    let links = [old_link, new_link, probe_link, unsubscribed_link];
+    let connections = [old_link, new_link, probe_link, unsubscribed_link];
     let count_notifications = |gateway: &mut Gateway, sequence| {
         let [stop, _] = gateway.create_commands(&Command::WithdrawYield { train: TrainId(0) });
         let stop = edit_header(&stop, |header| header.sequence = sequence);
         gateway.replica.execute_batch([stop]);
-        links.map(|link| gateway.read_notifications(link).len())
+        connections.map(|connection| gateway.read_notifications(connection).len())
     };
     // The copy on the new connection arrives after the execution.
     let request = create_move(train, 2, &[0, 1]);
@@ -348,9 +348,12 @@ fn notifications_follow_the_newest_input_to_its_subscribed_connections() {
 #[test]
 fn old_and_added_trains_are_notified_after_a_change() {
     let mut fixture = Fixture::start(get_tables());
-    let link = connect_subscribed(&mut fixture.replica);
+    let connection = connect_subscribed(&mut fixture.replica);
     let request = create_move(TRAINS[0], 2, &[0, 1]);
-    fixture.replica.exchange_input(link, &request).unwrap();
+    fixture
+        .replica
+        .exchange_input(connection, &request)
+        .unwrap();
     let change = fixture.prepare_change(Default::default(), |amendment| {
         amendment.device_counts[1] += 1;
         amendment.replica = Some(ReplicaChange {
@@ -363,7 +366,7 @@ fn old_and_added_trains_are_notified_after_a_change() {
     fixture.confirm_change(&change);
     let mut gateway = Gateway {
         replica: fixture.replica,
-        link,
+        connection,
         sequence: 9,
         is_stepping: false,
         occupations: Vec::new(),

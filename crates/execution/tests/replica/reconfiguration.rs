@@ -1010,14 +1010,19 @@ fn a_lagging_replica_keeps_serving_the_gateway_of_an_added_device() {
     current.apply_change(&change);
     let open = create_open(current.get_device(DeviceClass::Train(3)), 0, 1);
     let report = create_report(1, 2, SensorState::Occupied);
-    let link = lagging.replica.connect();
-    let frames = [&open, &report].map(|input| link.encode_frame(input));
-    (lagging.replica.send_bytes(link, &frames.concat())).unwrap();
+    let connection = lagging.replica.connect();
+    let frames = [&open, &report].map(|input| connection.encode_frame(input));
+    (lagging.replica.send_bytes(connection, &frames.concat())).unwrap();
     assert_eq!(lagging.replica.pool, std::slice::from_ref(&report));
-    assert!(lagging.replica.exchange_input(link, &report).is_some());
+    assert!(
+        lagging
+            .replica
+            .exchange_input(connection, &report)
+            .is_some()
+    );
     lagging.apply_change(&change);
-    lagging.replica.read_bytes(link);
-    assert!(lagging.replica.exchange_input(link, &open).is_some());
+    lagging.replica.read_bytes(connection);
+    assert!(lagging.replica.exchange_input(connection, &open).is_some());
 }
 
 #[test]
@@ -1035,12 +1040,12 @@ fn a_lagging_replica_of_a_recovered_epoch_derives_the_secret_of_an_added_device(
     replica.endpoints =
         [0, 1].map(|it| DeviceEndpoint::new(identity.clone(), get_master_secret(REPLICA), it));
     let added_device = ROSTER.sensor_count + ROSTER.train_count + ROSTER.dispatcher_count;
-    let (open, link) = (create_open(added_device, 0, 1), replica.connect());
+    let (open, connection) = (create_open(added_device, 0, 1), replica.connect());
     let secrets = DeviceSecrets::new(get_master_secret(REPLICA), &[(ROSTER, 1)]);
     let key = (secrets.get_secret(open.header.device)).derive_key(open.header.device, 0);
     let mut frame = Vec::new();
-    vumara_protocol::frame::write_input_frame(&mut frame, &open, &key, link.challenge);
-    replica.send_bytes(link, &frame).unwrap();
+    vumara_protocol::frame::write_input_frame(&mut frame, &open, &key, connection.challenge);
+    replica.send_bytes(connection, &frame).unwrap();
     assert_eq!(replica.pool, []);
 }
 
@@ -1051,16 +1056,16 @@ fn a_host_without_a_key_that_never_reads_gets_few_links() {
     fixture.apply_change(&change);
     let (replica, mut request) = (&mut fixture.replica, Vec::new());
     vumara_protocol::frame::write_link_request_frame(&mut request, 1);
-    let link = replica.connect();
+    let connection = replica.connect();
     for _ in 0..100 {
         replica.now += vumara_execution::RATE_WINDOW_US;
-        replica.send_bytes(link, &request.repeat(64)).unwrap();
+        replica.send_bytes(connection, &request.repeat(64)).unwrap();
     }
-    let unsent_count = replica.read_bytes(link).len();
+    let unsent_count = replica.read_bytes(connection).len();
     assert!((1..16 << 10).contains(&unsent_count), "{unsent_count}");
     replica.now += vumara_execution::RATE_WINDOW_US;
-    replica.send_bytes(link, &request).unwrap();
-    assert!(!replica.read_bytes(link).is_empty());
+    replica.send_bytes(connection, &request).unwrap();
+    assert!(!replica.read_bytes(connection).is_empty());
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A replica whose execution lags answers with the results of its peers.
 
-use crate::driver::{Link, REPLICA, Replica};
+use crate::driver::{Connection, REPLICA, Replica};
 use crate::inputs::*;
 use vumara_authority::SensorState::Clear;
 use vumara_consensus::message::{InputResult, RelayMessage};
@@ -39,18 +39,18 @@ pub fn take_messages(replica: &mut Replica) -> Vec<RelayMessage> {
     messages.collect()
 }
 
-fn start_lagging_replica() -> (Replica, Link) {
+fn start_lagging_replica() -> (Replica, Connection) {
     let mut replica = Replica::start().populate();
     (replica.executor).handle_relay_command(replica.now, RelayCommand::ReportLag);
-    let link = replica.connect();
-    (replica, link)
+    let connection = replica.connect();
+    (replica, connection)
 }
 
 /// Returns a replica that has asked for `input`, and a correct peer's results.
-fn request_result(input: &Input, batch_count: usize) -> (Replica, Link, Vec<InputResult>) {
-    let (mut lagging, link) = start_lagging_replica();
-    lagging.send_input(link, input);
-    lagging.send_input(link, input);
+fn request_result(input: &Input, batch_count: usize) -> (Replica, Connection, Vec<InputResult>) {
+    let (mut lagging, connection) = start_lagging_replica();
+    lagging.send_input(connection, input);
+    lagging.send_input(connection, input);
     let mut current = Replica::start().populate();
     for request in take_messages(&mut lagging) {
         deliver_message(&mut current, 1, request);
@@ -58,7 +58,7 @@ fn request_result(input: &Input, batch_count: usize) -> (Replica, Link, Vec<Inpu
     (1..batch_count).for_each(|_| current.execute_batch([]));
     current.execute_batch([input.clone()]);
     match &take_messages(&mut current)[..] {
-        [RelayMessage::Results(results)] => (lagging, link, results.clone()),
+        [RelayMessage::Results(results)] => (lagging, connection, results.clone()),
         messages => panic!("messages={messages:?}"),
     }
 }
@@ -66,7 +66,7 @@ fn request_result(input: &Input, batch_count: usize) -> (Replica, Link, Vec<Inpu
 #[test]
 fn third_equal_result_gives_the_answer_that_execution_would() {
     for input in list_inputs() {
-        let (mut replica, link, results) = request_result(&input, 1);
+        let (mut replica, connection, results) = request_result(&input, 1);
         let (_, _, wrong_results) = request_result(&input, 2);
         for (peer, results) in [
             (5, &wrong_results),
@@ -78,46 +78,46 @@ fn third_equal_result_gives_the_answer_that_execution_would() {
         {
             deliver_message(&mut replica, peer, RelayMessage::Results(results.clone()));
         }
-        assert_eq!(replica.read_replies(link), []);
+        assert_eq!(replica.read_replies(connection), []);
         deliver_message(&mut replica, 3, RelayMessage::Results(results));
         let mut current = Replica::start().populate();
         let current_link = current.connect();
         let expected = current.exchange_input(current_link, &input).unwrap();
-        assert_eq!(replica.read_replies(link), [expected]);
+        assert_eq!(replica.read_replies(connection), [expected]);
     }
 }
 
 #[test]
 fn results_of_a_repaired_peer_expire() {
-    let (mut replica, link, results) = request_result(&list_inputs()[1], 1);
+    let (mut replica, connection, results) = request_result(&list_inputs()[1], 1);
     deliver_message(&mut replica, 4, RelayMessage::Results(results.clone()));
     replica.now += VOTE_LIFETIME_US;
     for peer in [5, 6] {
         deliver_message(&mut replica, peer, RelayMessage::Results(results.clone()));
     }
-    assert_eq!(replica.read_replies(link), []);
+    assert_eq!(replica.read_replies(connection), []);
 }
 
 #[test]
 fn replica_that_is_not_replying_relays_nothing() {
-    let (mut replica, link, results) = request_result(&list_inputs()[0], 1);
+    let (mut replica, connection, results) = request_result(&list_inputs()[0], 1);
     replica.set_replying(false);
     for peer in 1..7 {
         deliver_message(&mut replica, peer, RelayMessage::Results(results.clone()));
     }
-    assert_eq!(replica.read_replies(link), []);
+    assert_eq!(replica.read_replies(connection), []);
 }
 
 #[test]
 fn only_inputs_of_connections_that_resend_are_requested() {
     let [report, request, open] = list_inputs();
-    let (mut replica, link) = start_lagging_replica();
+    let (mut replica, connection) = start_lagging_replica();
     let other_link = replica.connect();
-    replica.send_input(link, &report);
-    replica.send_input(link, &request);
+    replica.send_input(connection, &report);
+    replica.send_input(connection, &request);
     replica.send_input(other_link, &open);
     assert_eq!(take_messages(&mut replica), []);
-    replica.send_input(link, &request);
+    replica.send_input(connection, &request);
     let [RelayMessage::Request { inputs, .. }] = &mut take_messages(&mut replica)[..] else {
         panic!("expected one request");
     };
@@ -128,7 +128,7 @@ fn only_inputs_of_connections_that_resend_are_requested() {
 #[test]
 fn replica_without_a_lag_requests_nothing() {
     let mut replica = Replica::start().populate();
-    let link = replica.connect();
-    (0..2).for_each(|_| replica.send_input(link, &list_inputs()[1]));
+    let connection = replica.connect();
+    (0..2).for_each(|_| replica.send_input(connection, &list_inputs()[1]));
     assert_eq!(take_messages(&mut replica), []);
 }

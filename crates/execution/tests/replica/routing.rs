@@ -1,6 +1,6 @@
 //! Which connection gets which answer, and when.
 
-use crate::driver::{Link, Replica, get_tables};
+use crate::driver::{Connection, Replica, get_tables};
 use crate::inputs::*;
 use vumara_authority::SensorState::Clear;
 use vumara_authority::{Command, Device, TrainId};
@@ -18,8 +18,8 @@ fn list_next_inputs() -> [Input; 4] {
     ]
 }
 
-fn read_heights(replica: &mut Replica, link: Link) -> Vec<u64> {
-    let replies = replica.read_replies(link);
+fn read_heights(replica: &mut Replica, connection: Connection) -> Vec<u64> {
+    let replies = replica.read_replies(connection);
     replies.iter().map(|reply| reply.height).collect()
 }
 
@@ -27,13 +27,13 @@ fn read_heights(replica: &mut Replica, link: Link) -> Vec<u64> {
 fn answer_goes_only_to_the_connection_that_carried_the_input() {
     let mut replica = Replica::start().populate();
     let inputs = list_next_inputs();
-    let links = inputs.each_ref().map(|_| replica.connect());
-    for (link, input) in links.iter().zip(&inputs) {
-        replica.send_input(*link, input);
+    let connections = inputs.each_ref().map(|_| replica.connect());
+    for (connection, input) in connections.iter().zip(&inputs) {
+        replica.send_input(*connection, input);
     }
     replica.execute_batch(inputs.clone());
-    for (link, input) in links.into_iter().zip(inputs) {
-        let replies = replica.read_replies(link);
+    for (connection, input) in connections.into_iter().zip(inputs) {
+        let replies = replica.read_replies(connection);
         assert_eq!((replies.len(), &replies[0].input), (1, &input));
     }
     assert_eq!(replica.executor.statistics().signature_count, 1);
@@ -42,13 +42,13 @@ fn answer_goes_only_to_the_connection_that_carried_the_input() {
 #[test]
 fn input_that_arrives_after_its_execution_is_answered_from_the_state() {
     let mut replica = Replica::start().populate();
-    let link = replica.connect();
+    let connection = replica.connect();
     replica.execute_batch(list_next_inputs());
     replica.execute_batch([]);
     for input in list_next_inputs() {
-        replica.send_input(link, &input);
+        replica.send_input(connection, &input);
     }
-    assert_eq!(read_heights(&mut replica, link), [4; 4]);
+    assert_eq!(read_heights(&mut replica, connection), [4; 4]);
     assert_eq!(replica.executor.statistics().signature_count, 1);
 }
 
@@ -59,9 +59,9 @@ fn replays_on_older_connections_do_not_divert_an_answer() {
         let old_links = [(); 2 * MAX_ROUTES_PER_DEVICE].map(|()| replica.connect());
         let new_link = replica.connect();
         replica.send_input(new_link, &input);
-        for link in old_links {
-            replica.send_input(link, &input);
-            replica.send_input(link, &create_open(input.header.device.0, 7, 1));
+        for connection in old_links {
+            replica.send_input(connection, &input);
+            replica.send_input(connection, &create_open(input.header.device.0, 7, 1));
         }
         replica.execute_batch([input]);
         assert_eq!(read_heights(&mut replica, new_link), [4]);
@@ -74,8 +74,8 @@ fn device_that_moves_to_an_older_connection_is_answered_there() {
         let mut replica = Replica::start().populate();
         let gateway = replica.connect();
         for _ in 0..2 * MAX_ROUTES_PER_DEVICE {
-            let link = replica.connect();
-            replica.send_input(link, &create_open(input.header.device.0, 7, 1));
+            let connection = replica.connect();
+            replica.send_input(connection, &create_open(input.header.device.0, 7, 1));
         }
         assert!(replica.exchange_input(gateway, &input).is_some());
     }
@@ -91,14 +91,14 @@ fn revoked_keys_do_not_divert_an_answer() {
         let input = edit_header(&input, |header| header.generation = 1);
         replica.send_input(gateway, &input);
         let newer_links = [(); 2 * MAX_ROUTES_PER_DEVICE].map(|()| replica.connect());
-        for link in newer_links.into_iter().chain([gateway]) {
-            replica.send_input(link, &create_move(train, u32::MAX, &[0]));
-            replica.send_input(link, &create_open(train, u32::MAX, 1));
+        for connection in newer_links.into_iter().chain([gateway]) {
+            replica.send_input(connection, &create_move(train, u32::MAX, &[0]));
+            replica.send_input(connection, &create_open(train, u32::MAX, 1));
         }
         replica.execute_batch([input.clone()]);
         assert_eq!(replica.read_replies(gateway)[0].input, input);
-        for link in newer_links {
-            assert_eq!(replica.read_replies(link), []);
+        for connection in newer_links {
+            assert_eq!(replica.read_replies(connection), []);
         }
     }
 }
@@ -107,12 +107,12 @@ fn revoked_keys_do_not_divert_an_answer() {
 fn failed_open_is_answered_at_every_execution() {
     for device in [1, TRAINS[0]] {
         let mut replica = Replica::start().populate();
-        let (link, open) = (replica.connect(), create_open(device, 0, 5));
-        replica.send_input(link, &open);
+        let (connection, open) = (replica.connect(), create_open(device, 0, 5));
+        replica.send_input(connection, &open);
         for _ in 0..3 {
             replica.execute_batch([open.clone()]);
         }
-        let replies = replica.read_replies(link);
+        let replies = replica.read_replies(connection);
         let results: Vec<_> = (replies.iter().map(|reply| (reply.outcome, reply.height))).collect();
         assert_eq!(
             results,
@@ -126,8 +126,8 @@ fn failed_open_is_answered_at_every_execution() {
 fn failed_open_is_answered_again_on_a_new_connection() {
     for device in [1, TRAINS[0]] {
         let mut replica = Replica::start().populate();
-        let (link, open) = (replica.connect(), create_open(device, 0, 5));
-        let original = replica.exchange_input(link, &open).unwrap();
+        let (connection, open) = (replica.connect(), create_open(device, 0, 5));
+        let original = replica.exchange_input(connection, &open).unwrap();
         assert_eq!(original.outcome, Outcome::SessionMismatch);
         let new_link = replica.connect();
         replica.send_input(new_link, &open);
@@ -141,10 +141,10 @@ fn failed_open_is_answered_again_on_a_new_connection() {
 fn failed_open_is_answered_again_on_the_same_connection() {
     for device in [1, TRAINS[0]] {
         let mut replica = Replica::start().populate();
-        let (link, open) = (replica.connect(), create_open(device, 0, 5));
-        let original = replica.exchange_input(link, &open).unwrap();
-        replica.send_input(link, &open);
-        assert_eq!(replica.read_replies(link), [original]);
+        let (connection, open) = (replica.connect(), create_open(device, 0, 5));
+        let original = replica.exchange_input(connection, &open).unwrap();
+        replica.send_input(connection, &open);
+        assert_eq!(replica.read_replies(connection), [original]);
     }
 }
 
@@ -152,26 +152,26 @@ fn failed_open_is_answered_again_on_the_same_connection() {
 fn failed_open_is_answered_once_replies_are_enabled() {
     for device in [1, TRAINS[0]] {
         let mut replica = Replica::start().populate();
-        let (link, open) = (replica.connect(), create_open(device, 0, 5));
+        let (connection, open) = (replica.connect(), create_open(device, 0, 5));
         replica.set_replying(false);
-        assert_eq!(replica.exchange_input(link, &open), None);
+        assert_eq!(replica.exchange_input(connection, &open), None);
         replica.set_replying(true);
-        assert_eq!(read_heights(&mut replica, link), [4]);
+        assert_eq!(read_heights(&mut replica, connection), [4]);
     }
 }
 
 #[test]
 fn input_is_answered_although_a_newer_one_has_arrived() {
     let mut replica = Replica::start().populate();
-    let link = replica.connect();
+    let connection = replica.connect();
     let reports = [2, 3].map(|sequence| create_report(1, sequence, Clear));
     for report in [&reports[0], &reports[1], &reports[0]] {
-        replica.send_input(link, report);
+        replica.send_input(connection, report);
     }
     for report in reports {
         replica.execute_batch([report]);
     }
-    assert_eq!(read_heights(&mut replica, link), [4, 5]);
+    assert_eq!(read_heights(&mut replica, connection), [4, 5]);
 }
 
 #[test]
@@ -180,31 +180,31 @@ fn reused_slot_does_not_receive_the_answers_of_a_closed_connection() {
     let (closed, report) = (replica.connect(), create_report(1, 2, Clear));
     replica.send_input(closed, &report);
     replica.get_endpoint(closed).close_connection(closed.id);
-    let [_, link] = [(); 2].map(|()| replica.connect());
-    assert_eq!(link.id.slot_index(), closed.id.slot_index());
-    assert!(link.id > closed.id);
+    let [_, connection] = [(); 2].map(|()| replica.connect());
+    assert_eq!(connection.id.slot_index(), closed.id.slot_index());
+    assert!(connection.id > closed.id);
     replica.execute_batch([report]);
-    assert_eq!(replica.read_replies(link), []);
-    let statistics = replica.get_endpoint(link).statistics();
+    assert_eq!(replica.read_replies(connection), []);
+    let statistics = replica.get_endpoint(connection).statistics();
     assert_eq!(statistics.dropped_answer_count, 1);
 }
 
 #[test]
 fn stopped_replica_answers_nothing_until_it_starts() {
     let mut replica = Replica::start().populate();
-    let (link, inputs) = (replica.connect(), list_next_inputs());
+    let (connection, inputs) = (replica.connect(), list_next_inputs());
     replica.set_replying(false);
     for input in &inputs[1..3] {
-        replica.send_input(link, input);
+        replica.send_input(connection, input);
     }
     replica.execute_batch(inputs.clone());
     for input in [&inputs[0], &inputs[3]] {
-        replica.send_input(link, input);
+        replica.send_input(connection, input);
     }
-    assert_eq!(replica.read_replies(link), []);
+    assert_eq!(replica.read_replies(connection), []);
     assert_eq!(replica.executor.statistics().signature_count, 0);
     replica.set_replying(true);
-    assert_eq!(read_heights(&mut replica, link), [4; 4]);
+    assert_eq!(read_heights(&mut replica, connection), [4; 4]);
 }
 
 #[test]
@@ -212,14 +212,14 @@ fn inputs_that_arrived_before_a_restore_are_answered_from_the_snapshot() {
     let mut source = Replica::start().populate();
     source.execute_batch(list_next_inputs());
     let mut replica = Replica::create(ROSTER, get_tables());
-    let link = replica.connect();
+    let connection = replica.connect();
     replica.set_replying(true);
     for input in list_next_inputs() {
-        replica.send_input(link, &input);
+        replica.send_input(connection, &input);
     }
-    assert_eq!(replica.read_replies(link), []);
+    assert_eq!(replica.read_replies(connection), []);
     replica.restore_image(source.take_snapshot());
-    assert_eq!(read_heights(&mut replica, link), [4; 4]);
+    assert_eq!(read_heights(&mut replica, connection), [4; 4]);
 }
 
 #[test]
@@ -234,9 +234,9 @@ fn batch_result_does_not_depend_on_routes_or_replying() {
     let (mut routed, mut stopped) = (Replica::start().populate(), Replica::start());
     stopped.set_replying(false);
     stopped = stopped.populate();
-    let (link, request) = (routed.connect(), create_move(TRAINS[0], 2, &[0, 1]));
-    routed.send_input(link, &create_registration(TRAINS[1], 1, 4));
-    routed.send_input(link, &request);
+    let (connection, request) = (routed.connect(), create_move(TRAINS[0], 2, &[0, 1]));
+    routed.send_input(connection, &create_registration(TRAINS[1], 1, 4));
+    routed.send_input(connection, &request);
     routed.execute_batch([request.clone()]);
     stopped.execute_batch([request]);
     let results = list_results(routed);
@@ -255,11 +255,13 @@ fn signatures_on_stored_answers_are_paced_and_starve_no_device() {
     let trains = TRAINS[0]..TRAINS[0] + roster.train_count;
     let opens: Vec<_> = trains.map(|train| create_open(train, 0, 1)).collect();
     replica.execute_batch(opens.clone());
-    let link = replica.connect();
+    let connection = replica.connect();
     let mut answered = std::collections::BTreeSet::new();
     for expected_signature_count in 1..=2 {
-        opens.iter().for_each(|open| replica.send_input(link, open));
-        let replies = replica.read_replies(link);
+        opens
+            .iter()
+            .for_each(|open| replica.send_input(connection, open));
+        let replies = replica.read_replies(connection);
         assert!(replies.len() < opens.len());
         answered.extend(replies.iter().map(|reply| reply.input.header.device));
         replica.poll_executor();
@@ -275,13 +277,13 @@ fn signatures_on_stored_answers_are_paced_and_starve_no_device() {
 fn only_the_newest_connections_wait_and_each_is_answered_once() {
     for input in list_next_inputs() {
         let mut replica = Replica::start().populate();
-        let links = [(); MAX_ROUTES_PER_DEVICE + 1].map(|()| replica.connect());
-        for link in links {
-            replica.send_input(link, &input);
+        let connections = [(); MAX_ROUTES_PER_DEVICE + 1].map(|()| replica.connect());
+        for connection in connections {
+            replica.send_input(connection, &input);
         }
         replica.execute_batch([input]);
         for expected_counts in [[0, 1, 1, 1, 1], [0; 5]] {
-            let counts = links.map(|link| replica.read_replies(link).len());
+            let counts = connections.map(|connection| replica.read_replies(connection).len());
             assert_eq!(counts, expected_counts);
             // A start would answer any route that remained.
             replica.set_replying(false);
@@ -300,43 +302,48 @@ fn connection_with_another_input_of_the_device_is_not_answered() {
         create_open(1, 1, 5),
     ] {
         let mut replica = Replica::start().populate();
-        let link = replica.connect();
-        replica.send_input(link, &other);
+        let connection = replica.connect();
+        replica.send_input(connection, &other);
         replica.execute_batch([report.clone()]);
-        assert_eq!(replica.read_replies(link), [], "{other:?}");
+        assert_eq!(replica.read_replies(connection), [], "{other:?}");
     }
 }
 
 #[test]
 fn delayed_inputs_leave_the_route_of_a_pending_open() {
     let mut replica = Replica::start().populate();
-    let (link, open) = (replica.connect(), create_open(1, 0, 5));
-    replica.send_input(link, &open);
+    let (connection, open) = (replica.connect(), create_open(1, 0, 5));
+    replica.send_input(connection, &open);
     replica.execute_batch([create_report(1, 3, Clear)]);
-    replica.send_input(link, &create_report(1, 2, Clear));
+    replica.send_input(connection, &create_report(1, 2, Clear));
     replica.execute_batch([open]);
-    assert_eq!(read_heights(&mut replica, link), [5]);
+    assert_eq!(read_heights(&mut replica, connection), [5]);
 }
 
 #[test]
 fn batch_is_answered_during_the_next_one_and_a_late_copy_after_it() {
     let mut replica = Replica::start().populate();
-    let [link, late_link] = [(); 2].map(|()| replica.connect());
+    let [connection, late_link] = [(); 2].map(|()| replica.connect());
     let [first, second] = [2, 3].map(|sequence| create_move(TRAINS[0], sequence, &[0, 1]));
     let report = create_report(1, 2, vumara_authority::SensorState::Clear);
-    let list_inputs = |replica: &mut Replica, link| {
-        Vec::from_iter(replica.read_replies(link).into_iter().map(|it| it.input))
+    let list_inputs = |replica: &mut Replica, connection| {
+        Vec::from_iter(
+            replica
+                .read_replies(connection)
+                .into_iter()
+                .map(|it| it.input),
+        )
     };
-    replica.send_input(link, &first);
+    replica.send_input(connection, &first);
     let batch = replica.create_batch([first.clone(), report.clone()]);
     let job = replica.executor.begin_batch(batch, false).unwrap();
     (replica.executor).finish_batch_without_answers(replica.now, job.run());
     let batch = replica.create_batch([second.clone()]);
     let job = replica.executor.begin_batch(batch, false).unwrap();
-    assert_eq!(list_inputs(&mut replica, link), [first]);
-    replica.send_input(link, &second);
+    assert_eq!(list_inputs(&mut replica, connection), [first]);
+    replica.send_input(connection, &second);
     replica.send_input(late_link, &report);
     (replica.executor).finish_batch_without_answers(replica.now, job.run());
-    assert_eq!(list_inputs(&mut replica, link), [second]);
+    assert_eq!(list_inputs(&mut replica, connection), [second]);
     assert_eq!(list_inputs(&mut replica, late_link), [report]);
 }

@@ -29,7 +29,7 @@ fn create_any_input(device: u32, sequence: u32) -> Input {
 #[test]
 fn open_is_a_compare_and_swap() {
     let mut replica = Replica::start();
-    let link = replica.connect();
+    let connection = replica.connect();
     for device in ONE_OF_EACH_CLASS {
         for (session, nonce, expected) in [
             (5, 1, (Outcome::SessionMismatch, 0)),
@@ -39,7 +39,7 @@ fn open_is_a_compare_and_swap() {
             (1, 5, (Outcome::SessionOpened, 2)),
         ] {
             let open = create_open(device, session, nonce);
-            let reply = replica.exchange_input(link, &open).unwrap();
+            let reply = replica.exchange_input(connection, &open).unwrap();
             assert_eq!((reply.outcome, reply.session), expected, "{open:?}");
             let is_described = device == TRAINS[0] && reply.outcome == Outcome::SessionOpened;
             assert_eq!(reply.decision.is_empty(), !is_described);
@@ -50,16 +50,16 @@ fn open_is_a_compare_and_swap() {
 #[test]
 fn resent_input_gets_its_original_answer_even_after_a_failed_open() {
     let mut replica = Replica::start();
-    let link = replica.connect();
+    let connection = replica.connect();
     for device in ONE_OF_EACH_CLASS {
         for (input, nonce) in [
             (create_open(device, 0, 7), 8),
             (create_any_input(device, 1), 9),
         ] {
-            let original = replica.exchange_input(link, &input).unwrap();
-            let failed = replica.exchange_input(link, &create_open(device, 0, nonce));
+            let original = replica.exchange_input(connection, &input).unwrap();
+            let failed = replica.exchange_input(connection, &create_open(device, 0, nonce));
             assert_eq!(failed.unwrap().outcome, Outcome::SessionMismatch);
-            assert_eq!(replica.exchange_input(link, &input), Some(original));
+            assert_eq!(replica.exchange_input(connection, &input), Some(original));
         }
     }
     assert_eq!(replica.executor.statistics().ignored_input_count, 6);
@@ -69,12 +69,12 @@ fn resent_input_gets_its_original_answer_even_after_a_failed_open() {
 fn inputs_outside_the_current_session_are_ignored() {
     for device in ONE_OF_EACH_CLASS {
         let mut replica = Replica::start();
-        let link = replica.connect();
+        let connection = replica.connect();
         let unopened = edit_header(&create_any_input(device, 1), |header| header.session = 0);
-        assert_eq!(replica.exchange_input(link, &unopened), None);
-        replica.exchange_input(link, &create_open(device, 0, 1));
+        assert_eq!(replica.exchange_input(connection, &unopened), None);
+        replica.exchange_input(connection, &create_open(device, 0, 1));
         let executed = create_any_input(device, 5);
-        assert!(replica.exchange_input(link, &executed).is_some());
+        assert!(replica.exchange_input(connection, &executed).is_some());
 
         let next = create_any_input(device, 6);
         for input in [
@@ -84,10 +84,14 @@ fn inputs_outside_the_current_session_are_ignored() {
             edit_header(&next, |header| header.session = 2),
             edit_header(&next, |header| header.generation = 1),
         ] {
-            let link = replica.connect();
-            assert_eq!(replica.exchange_input(link, &input), None, "{input:?}");
+            let connection = replica.connect();
+            assert_eq!(
+                replica.exchange_input(connection, &input),
+                None,
+                "{input:?}"
+            );
         }
-        assert!(replica.exchange_input(link, &next).is_some());
+        assert!(replica.exchange_input(connection, &next).is_some());
     }
 }
 
@@ -103,18 +107,21 @@ fn delayed_clear_report_does_not_replace_a_newer_one() {
 fn release_from_before_a_restart_does_not_execute_after_the_open() {
     for is_same_batch in [false, true] {
         let mut replica = Replica::start().populate();
-        let (link, train) = (replica.connect(), TRAINS[0]);
+        let (connection, train) = (replica.connect(), TRAINS[0]);
         replica.execute_batch([create_move(train, 2, &[0, 1, 2])]);
         let (release, open) = (create_move(train, 3, &[0]), create_open(train, 1, 9));
-        replica.send_input(link, &open);
+        replica.send_input(connection, &open);
         if is_same_batch {
             replica.execute_batch([open, release]);
         } else {
             replica.execute_batch([open]);
             replica.execute_batch([release]);
         }
-        assert_eq!(replica.read_replies(link)[0].list_held_blocks(), [0, 1, 2]);
-        let reopened = replica.exchange_input(link, &create_open(train, 2, 10));
+        assert_eq!(
+            replica.read_replies(connection)[0].list_held_blocks(),
+            [0, 1, 2]
+        );
+        let reopened = replica.exchange_input(connection, &create_open(train, 2, 10));
         assert_eq!(reopened.unwrap().list_held_blocks(), [0, 1, 2]);
     }
 }
@@ -122,12 +129,12 @@ fn release_from_before_a_restart_does_not_execute_after_the_open() {
 #[test]
 fn open_of_a_removed_train_renews_no_permission() {
     let mut replica = Replica::start().populate();
-    let (link, train) = (replica.connect(), TrainId(0));
+    let (connection, train) = (replica.connect(), TrainId(0));
     replica.execute_batch(create_confirmed_command(
         1,
         &Command::BeginRemoval { train },
     ));
-    let opened = replica.exchange_input(link, &create_open(TRAINS[0], 1, 9));
+    let opened = replica.exchange_input(connection, &create_open(TRAINS[0], 1, 9));
     let reply = opened.unwrap().decode_train_reply();
     assert_eq!(reply.outcome, vumara_authority::Outcome::Described);
     assert!(reply.is_removed);
@@ -135,7 +142,7 @@ fn open_of_a_removed_train_renews_no_permission() {
     let request = edit_header(&create_move(TRAINS[0], 1, &[0]), |header| {
         header.session = 2
     });
-    let reply = replica.exchange_input(link, &request).unwrap();
+    let reply = replica.exchange_input(connection, &request).unwrap();
     let refusal = vumara_authority::Outcome::Refused(RequestRefusal::TrainRemoved);
     assert_eq!(reply.decode_train_reply().outcome, refusal);
 }
@@ -149,33 +156,33 @@ fn revocation_fences_the_old_keys_and_admits_the_next_generation() {
     ];
     for (device, target) in ONE_OF_EACH_CLASS.into_iter().zip(targets) {
         let mut replica = Replica::start().populate();
-        let (link, last_input) = (replica.connect(), create_any_input(device, 2));
+        let (connection, last_input) = (replica.connect(), create_any_input(device, 2));
         let new_open = edit_header(&create_open(device, 0, 3), |header| header.generation = 1);
         let final_open = edit_header(&new_open, |header| header.generation = u16::MAX);
-        let refused = replica.exchange_input(link, &final_open).unwrap();
+        let refused = replica.exchange_input(connection, &final_open).unwrap();
         assert_eq!(refused.outcome, Outcome::KeysRevoked);
-        assert!(replica.exchange_input(link, &last_input).is_some());
+        assert!(replica.exchange_input(connection, &last_input).is_some());
 
         let command = Command::RevokeKeys { device: target };
         replica.execute_batch(create_confirmed_command(3, &command));
         let state = replica.executor.state().unwrap();
         assert_eq!(state.get_session(DeviceId(device)), Some((1, 0)));
         for input in [last_input, create_any_input(device, 9)] {
-            assert_eq!(replica.exchange_input(link, &input), None);
+            assert_eq!(replica.exchange_input(connection, &input), None);
         }
-        let revoked = (replica.exchange_input(link, &create_open(device, 0, 2))).unwrap();
+        let revoked = (replica.exchange_input(connection, &create_open(device, 0, 2))).unwrap();
         assert_eq!(
             (revoked.outcome, revoked.session),
             (Outcome::KeysRevoked, 0)
         );
 
-        let opened = replica.exchange_input(link, &new_open).unwrap();
+        let opened = replica.exchange_input(connection, &new_open).unwrap();
         assert_eq!(
             (opened.outcome, opened.session),
             (Outcome::SessionOpened, 1)
         );
         let input = edit_header(&create_any_input(device, 1), |header| header.generation = 1);
-        assert!(replica.exchange_input(link, &input).is_some());
+        assert!(replica.exchange_input(connection, &input).is_some());
     }
 }
 
@@ -186,7 +193,7 @@ fn an_open_with_a_later_generation_revokes_the_earlier_ones_but_a_probe_does_not
         .flat_map(|it| ONE_OF_EACH_CLASS.map(|device| (device, it)))
     {
         let mut replica = Replica::start().populate();
-        let link = replica.connect();
+        let connection = replica.connect();
         for (session, outcome, is_old_answered) in [
             (u32::MAX, Outcome::SessionMismatch, true),
             (0, Outcome::SessionOpened, false),
@@ -195,19 +202,22 @@ fn an_open_with_a_later_generation_revokes_the_earlier_ones_but_a_probe_does_not
                 header.generation = generation
             });
             assert_eq!(
-                replica.exchange_input(link, &open).unwrap().outcome,
+                replica.exchange_input(connection, &open).unwrap().outcome,
                 outcome
             );
             let old_input = create_any_input(device, 2 + u32::from(!is_old_answered));
             assert_eq!(
-                replica.exchange_input(link, &old_input).is_some(),
+                replica.exchange_input(connection, &old_input).is_some(),
                 is_old_answered
             );
         }
         let skipped = edit_header(&create_open(device, 0, 4), |it| {
             it.generation = generation - 1
         });
-        let outcome = replica.exchange_input(link, &skipped).unwrap().outcome;
+        let outcome = replica
+            .exchange_input(connection, &skipped)
+            .unwrap()
+            .outcome;
         assert_eq!(outcome, Outcome::KeysRevoked);
     }
 }
@@ -215,12 +225,12 @@ fn an_open_with_a_later_generation_revokes_the_earlier_ones_but_a_probe_does_not
 #[test]
 fn revocation_applies_to_a_request_of_the_same_batch() {
     let mut replica = Replica::start().populate();
-    let (link, request) = (replica.connect(), create_move(TRAINS[0], 2, &[0, 1]));
+    let (connection, request) = (replica.connect(), create_move(TRAINS[0], 2, &[0, 1]));
     let device = Device::Train(TrainId(0));
     let commands = create_confirmed_command(1, &Command::RevokeKeys { device });
-    replica.send_input(link, &request);
+    replica.send_input(connection, &request);
     replica.execute_batch(commands.into_iter().chain([request]));
-    assert_eq!(replica.read_replies(link), []);
+    assert_eq!(replica.read_replies(connection), []);
 }
 
 #[test]
@@ -236,10 +246,13 @@ fn reports_and_commands_precede_the_requests_of_their_batch() {
         create_command(DISPATCHERS[0], 1, &closure),
     ] {
         let mut replica = Replica::start().populate();
-        let (link, request) = (replica.connect(), create_move(TRAINS[0], 2, &[0, 1, 2]));
-        replica.send_input(link, &request);
+        let (connection, request) = (replica.connect(), create_move(TRAINS[0], 2, &[0, 1, 2]));
+        replica.send_input(connection, &request);
         replica.execute_batch([request, obstacle]);
-        assert_eq!(replica.read_replies(link)[0].list_held_blocks(), [0, 1]);
+        assert_eq!(
+            replica.read_replies(connection)[0].list_held_blocks(),
+            [0, 1]
+        );
     }
 }
 

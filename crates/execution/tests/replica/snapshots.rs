@@ -237,7 +237,7 @@ fn snapshot_of_another_version_or_roster_stops_the_replica_with_the_cause() {
 #[test]
 fn last_key_generation_and_last_session_number_open_nothing() {
     let mut replica = Replica::start();
-    let (link, genesis) = (replica.connect(), replica.deployment.genesis.clone());
+    let (connection, genesis) = (replica.connect(), replica.deployment.genesis.clone());
     let last_generation = "20 ffff03";
     let last_session = "40 feffffff0f 00 02 00 00";
     let entries = hex::decode([last_generation, last_session].concat().replace(' ', "")).unwrap();
@@ -254,7 +254,7 @@ fn last_key_generation_and_last_session_number_open_nothing() {
         edit_header(&create_open(0, 0, 1), |header| header.generation = u16::MAX),
         create_open(1, u32::MAX, 1),
     ];
-    let outcomes = opens.map(|open| replica.exchange_input(link, &open).unwrap().outcome);
+    let outcomes = opens.map(|open| replica.exchange_input(connection, &open).unwrap().outcome);
     use vumara_protocol::Outcome::{KeysRevoked, SessionMismatch};
     assert_eq!(outcomes, [KeysRevoked, SessionMismatch]);
 }

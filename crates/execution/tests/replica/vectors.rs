@@ -40,21 +40,26 @@ fn replica_produces_the_documented_frames() {
         ..DeviceRoster::EMPTY
     };
     let mut replica = Replica::start_with(roster, get_tables());
-    let link = replica.connect_with(Challenge([0, 1, 2, 3, 4, 5, 6, 7]));
-    assert_eq!(replica.read_bytes(link), read_vector("hello"));
+    let connection = replica.connect_with(Challenge([0, 1, 2, 3, 4, 5, 6, 7]));
+    assert_eq!(replica.read_bytes(connection), read_vector("hello"));
 
-    replica.send_bytes(link, &read_vector("open")).unwrap();
+    replica
+        .send_bytes(connection, &read_vector("open"))
+        .unwrap();
     let open = replica.pool.remove(0);
     let opens = [4, 5].map(|train| Input::new(create_open(train, 0, 1).header, open.payload()));
     replica.execute_batch(opens.into_iter().chain([open.clone()]));
-    assert_eq!(replica.read_bytes(link), read_vector("open_acknowledged"));
+    assert_eq!(
+        replica.read_bytes(connection),
+        read_vector("open_acknowledged")
+    );
 
     let frames = ["report", "request"].map(read_vector).concat();
-    replica.send_bytes(link, &frames).unwrap();
+    replica.send_bytes(connection, &frames).unwrap();
     assert_eq!(replica.pool[1], create_registration(4, 1, 1));
     replica.pool.push(create_registration(5, 1, 1));
     replica.execute_batch(replica.pool.clone());
-    let bytes = replica.read_bytes(link);
+    let bytes = replica.read_bytes(connection);
     let expected = ["answer", "report_acknowledged"].map(read_vector);
     assert_eq!(bytes, expected.concat());
 
@@ -80,11 +85,11 @@ fn replica_produces_the_documented_frames() {
         create_move(5, 2, &[1, 2]),
     ];
     let frames = ["grouping", "input_group"].map(read_vector).concat();
-    replica.send_bytes(link, &frames).unwrap();
+    replica.send_bytes(connection, &frames).unwrap();
     assert_eq!(replica.pool, expected);
     replica.execute_batch(expected.into_iter().chain([open_session(6)]));
     let expected = ["answer_group", "acknowledged_group"].map(read_vector);
-    assert_eq!(replica.read_bytes(link), expected.concat());
+    assert_eq!(replica.read_bytes(connection), expected.concat());
 }
 
 #[test]
@@ -96,13 +101,13 @@ fn replica_produces_the_documented_seals() {
         ..DeviceRoster::EMPTY
     };
     let mut replica = Replica::start_with(roster, get_tables());
-    let link = replica.connect_with(Challenge([0, 1, 2, 3, 4, 5, 6, 7]));
-    replica.read_bytes(link);
+    let connection = replica.connect_with(Challenge([0, 1, 2, 3, 4, 5, 6, 7]));
+    replica.read_bytes(connection);
     let frames = ["nonce", "open"].map(read_vector).concat();
-    replica.send_bytes(link, &frames).unwrap();
+    replica.send_bytes(connection, &frames).unwrap();
     replica.execute_batch(replica.pool.clone());
     let expected = ["key_proof", "open_seal", "open_acknowledged"].map(read_vector);
-    assert_eq!(replica.read_bytes(link), expected.concat());
+    assert_eq!(replica.read_bytes(connection), expected.concat());
 }
 
 #[test]

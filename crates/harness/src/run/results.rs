@@ -119,9 +119,9 @@ fn describe_replica(
     let (process, usage) = (&cluster.processes[index], observations.usages[index]);
     let status = observations.statuses[index].as_ref();
     let outvoted_batch_count = ReplicaId::all()
-        .filter(|&observer| !cluster.byzantine.contains(observer))
-        .filter_map(|observer| {
-            observations.statuses[observer.index()]
+        .filter(|&reporter| !cluster.byzantine.contains(reporter))
+        .filter_map(|reporter| {
+            observations.statuses[reporter.index()]
                 .as_ref()?
                 .node
                 .peers

@@ -5,17 +5,17 @@ use std::ops::RangeInclusive;
 use super::*;
 
 impl Fixture {
-    /// Returns the bodies of `heights` in a history that differs from height 2 on, with views that are
-    /// `view_offset` higher, and then the finalization of the last one.
+    /// Returns the bodies of `heights` in a history that differs from height 2 on, with ticks that are
+    /// `tick_offset` higher, and then the finalization of the last one.
     fn list_forked_records(
         &self,
         heights: RangeInclusive<u64>,
-        view_offset: u64,
+        tick_offset: u64,
     ) -> Vec<LogRecord> {
         let (mut records, mut tip) = (Vec::new(), self.get_id(1));
         for height in 2..=*heights.end() {
-            let view = 10 * height + view_offset;
-            let batch = Batch::new(tip, view, view, Vec::new(), Default::default());
+            let tick = 10 * height + tick_offset;
+            let batch = Batch::new(tip, tick, tick, Vec::new(), Default::default());
             tip = batch.id();
             records.extend((heights.contains(&height)).then(|| LogRecord::Batch(batch.into())));
         }
@@ -41,8 +41,8 @@ impl Fixture {
 #[test]
 fn survivors_that_contradict_any_part_of_the_audit_log_are_refused() {
     let fixture = Fixture::create();
-    for (heights, view_offset) in [(2..=2, 0), (2..=3, 1), (2..=6, 0), (7..=8, 20), (5..=9, 0)] {
-        let records = fixture.list_forked_records(heights.clone(), view_offset);
+    for (heights, tick_offset) in [(2..=2, 0), (2..=3, 1), (2..=6, 0), (7..=8, 20), (5..=9, 0)] {
+        let records = fixture.list_forked_records(heights.clone(), tick_offset);
         let survivors = [fixture.write_survivor(&format!("{heights:?}"), &records, &[])];
         for snapshot_height in [1, 4, 6] {
             let tail = fixture.create_audit_tail(snapshot_height, 6);

@@ -105,8 +105,8 @@ impl Fixture {
                 };
                 Input::new(header, payload)
             });
-            let (view, inputs) = (parent.view + 10, EncodedInputs::encode(&inputs));
-            Arc::new(Batch::new(parent, view, view, Vec::new(), inputs))
+            let (tick, inputs) = (parent.view + 10, EncodedInputs::encode(&inputs));
+            Arc::new(Batch::new(parent, tick, tick, Vec::new(), inputs))
         };
         let first = create_child(self.get_id(6), InputKind::Open, &tag);
         let second = create_child(first.id(), InputKind::Command, &command);
@@ -162,11 +162,11 @@ fn a_published_change_beyond_the_last_batch_is_a_loss() {
 fn a_key_that_only_the_batches_show_verifies_later_certificates() {
     let fixture = Fixture::create();
     let [first, second] = fixture.confirm_change();
-    let view = second.id().view + KEY_ACTIVATION_TICKS + 1;
+    let tick = second.id().view + KEY_ACTIVATION_TICKS + 1;
     let last = Arc::new(Batch::new(
         second.id(),
-        view,
-        view,
+        tick,
+        tick,
         Vec::new(),
         Default::default(),
     ));

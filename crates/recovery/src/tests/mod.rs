@@ -32,7 +32,7 @@ use super::{
 };
 
 /// A cluster whose batch of height 1 opens a dispatcher's session, and whose batch of each height
-/// `h` from 2 to 6 imposes closure `h`. A batch's view is 10 times its height.
+/// `h` from 2 to 6 imposes closure `h`. A batch's tick is 10 times its height.
 struct Fixture {
     cluster: TestCluster,
     configuration: Configuration,
@@ -66,7 +66,7 @@ impl Fixture {
         }
     }
 
-    fn create_batch(&self, parent_height: u64, view: u64, closure_id: u32) -> Arc<Batch> {
+    fn create_batch(&self, parent_height: u64, tick: u64, closure_id: u32) -> Arc<Batch> {
         let roster = self.cluster.config.roster;
         let open = InputHeader {
             device: roster.get_device_id(DeviceClass::Dispatcher(0)).unwrap(),
@@ -93,7 +93,7 @@ impl Fixture {
             _ => Input::new(header, &command.encode()),
         };
         let (parent, inputs) = (self.get_id(parent_height), EncodedInputs::encode([&input]));
-        Arc::new(Batch::new(parent, view, view, Vec::new(), inputs))
+        Arc::new(Batch::new(parent, tick, tick, Vec::new(), inputs))
     }
 
     fn list_identities(&self, count: usize) -> impl Iterator<Item = Identity> {

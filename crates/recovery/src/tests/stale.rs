@@ -1,7 +1,7 @@
 //! Data directories that their replicas have left behind.
 
 use vumara_change::ReplicaChange;
-use vumara_consensus::Reservation;
+use vumara_consensus::HorizonRecord;
 use vumara_consensus::timing::FIRST_TICK;
 use vumara_protocol::{Claim, TickStatement};
 
@@ -13,9 +13,9 @@ impl Fixture {
     /// Writes the directories of replicas 0 to 2. The last one also has `extra_records`.
     fn write_reserved_quorum(&self, extra_records: &[LogRecord]) -> [PathBuf; 3] {
         let mut records = self.list_records(1..=4);
-        records.push(LogRecord::Reservation(Reservation {
+        records.push(LogRecord::Horizon(HorizonRecord {
             horizon_tick: HORIZON_TICK,
-            ..Reservation::default()
+            ..HorizonRecord::default()
         }));
         [0, 1, 2].map(|index| {
             let replica = ReplicaId::new(index).unwrap();
@@ -87,9 +87,9 @@ fn a_directory_of_an_earlier_release_is_intact_only_if_it_shows_a_start_after_it
         }
         let statement = TickStatement::sign(&signer, tick, Claim::Echo([None; 7]));
         let survivors = fixture.write_reserved_quorum(&[
-            LogRecord::Reservation(Reservation {
+            LogRecord::Horizon(HorizonRecord {
                 horizon_tick: tick,
-                ..Reservation::default()
+                ..HorizonRecord::default()
             }),
             LogRecord::Statements(vec![statement.into()]),
         ]);
@@ -140,9 +140,9 @@ fn a_directory_is_not_intact_if_its_replica_finalized_a_batch_beyond_its_log() {
         Default::default(),
     ));
     let reserve_through = |horizon_tick| {
-        LogRecord::Reservation(Reservation {
+        LogRecord::Horizon(HorizonRecord {
             horizon_tick,
-            ..Reservation::default()
+            ..HorizonRecord::default()
         })
     };
     let finalization = fixture.certify_statement(Statement::Finalize(batch.id()), 5);
@@ -200,10 +200,10 @@ fn a_directory_is_not_intact_if_its_replica_finalized_a_batch_beyond_its_log() {
 fn a_rejoined_replica_is_intact_only_once_its_final_batches_cover_its_lost_votes() {
     for (offset, expected_count) in [(0, 3), (1, 2)] {
         let fixture = Fixture::create();
-        let survivors = fixture.write_reserved_quorum(&[LogRecord::Reservation(Reservation {
+        let survivors = fixture.write_reserved_quorum(&[LogRecord::Horizon(HorizonRecord {
             horizon_tick: HORIZON_TICK,
             floor_tick: fixture.get_id(4).view + offset,
-            ..Reservation::default()
+            ..HorizonRecord::default()
         })]);
         let report = fixture.recover_without_proven_loss(&survivors.each_ref());
         assert_eq!(report.intact_count, expected_count, "offset={offset}");

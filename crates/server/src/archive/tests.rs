@@ -10,8 +10,8 @@ type Damage = fn(&mut Vec<u8>);
 
 fn create_batches(count: u64) -> Vec<Arc<Batch>> {
     let mut parent = BatchId::default();
-    let create_child = |view| {
-        let batch = Batch::new(parent, view, view, Vec::new(), Default::default());
+    let create_child = |tick| {
+        let batch = Batch::new(parent, tick, tick, Vec::new(), Default::default());
         parent = batch.id();
         Arc::new(batch)
     };

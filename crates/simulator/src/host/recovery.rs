@@ -41,7 +41,7 @@ impl Simulation {
 
     fn is_disk_intact(&self, replica: ReplicaId) -> bool {
         let is_history_lost =
-            |record: &LogRecord| matches!(record, LogRecord::Reservation(it) if it.is_history_lost);
+            |record: &LogRecord| matches!(record, LogRecord::Horizon(it) if it.is_history_lost);
         let disk = &self.hosts[replica.index()].disk;
         self.world.is_correct(replica)
             && !(disk.pending_upgrade.as_ref()).is_some_and(|record| record.is_history_lost)

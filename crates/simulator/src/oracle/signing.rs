@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, HashSet};
 use vumara_consensus::agreement::FIRST_COORDINATED_BALLOT;
 use vumara_consensus::message::{InputSet, Message};
 use vumara_consensus::timing::MAX_OPEN_TICKS;
-use vumara_consensus::{LogRecord, Reservation, StartState, UpgradeExport};
+use vumara_consensus::{HorizonRecord, LogRecord, StartState, UpgradeExport};
 use vumara_protocol::{Claim, REPLICA_COUNT, ReplicaId, Statement, TickStatement};
 
 #[derive(Default)]
@@ -17,7 +17,7 @@ struct Signer {
     /// The signatures of the votes that have reached its disk.
     durable_votes: HashSet<[u8; 64]>,
     /// The last one on its disk.
-    reservation: Reservation,
+    horizon_record: HorizonRecord,
     nonce: u64,
     /// Whether the process has neither rejoined nor resumed.
     is_starting: bool,
@@ -39,9 +39,9 @@ impl SigningOracle {
     pub(crate) fn record_start(&mut self, replica: ReplicaId, start: &StartState) {
         let signer = &mut self.signers[replica.index()];
         (signer.nonce, signer.is_starting) = (start.restart_nonce, true);
-        signer.reservation = (start.records.iter().rev())
+        signer.horizon_record = (start.records.iter().rev())
             .find_map(|record| match record {
-                LogRecord::Reservation(reservation) => Some(*reservation),
+                LogRecord::Horizon(horizon_record) => Some(*horizon_record),
                 _ => None,
             })
             .unwrap_or_default();
@@ -65,7 +65,7 @@ impl World {
     /// Checks that only a rejoin, and no upgrade, ends the loss of the vote history of `replica`.
     pub(crate) fn check_exported_history(&mut self, replica: ReplicaId, export: &UpgradeExport) {
         let is_lost = self.signing.signers[replica.index()]
-            .reservation
+            .horizon_record
             .is_history_lost;
         if is_lost && self.is_correct(replica) && !export.is_history_lost && !export.is_admitted {
             let message = format!("replica={replica} exports its lost vote history as intact");
@@ -94,21 +94,23 @@ impl World {
                 }
             }
             LogRecord::Batch(batch) => self.check_final_batch(replica, batch.id()),
-            LogRecord::Reservation(reservation) => self.check_reservation(replica, *reservation),
+            LogRecord::Horizon(horizon_record) => {
+                self.check_horizon_record(replica, *horizon_record)
+            }
             _ => {}
         }
     }
 
-    fn check_reservation(&mut self, replica: ReplicaId, reservation: Reservation) {
-        let held = &mut self.signing.signers[replica.index()].reservation;
-        let previous = std::mem::replace(held, reservation);
-        if reservation.horizon_tick < previous.horizon_tick
-            || reservation.floor_tick < previous.floor_tick
+    fn check_horizon_record(&mut self, replica: ReplicaId, horizon_record: HorizonRecord) {
+        let held = &mut self.signing.signers[replica.index()].horizon_record;
+        let previous = std::mem::replace(held, horizon_record);
+        if horizon_record.horizon_tick < previous.horizon_tick
+            || horizon_record.floor_tick < previous.floor_tick
         {
-            let message = format!("replica={replica} lowered {previous:?} to {reservation:?}");
+            let message = format!("replica={replica} lowered {previous:?} to {horizon_record:?}");
             self.add_violation(Check::VoteDurability, message);
         }
-        if reservation.is_history_lost && !previous.is_history_lost {
+        if horizon_record.is_history_lost && !previous.is_history_lost {
             if let Some(damage @ Damage::Rollback) = self.safety.get_damage(replica) {
                 *damage = Damage::CorruptLog;
                 return self.count_effect(Effect::OldDiskExposed);
@@ -119,11 +121,11 @@ impl World {
         let nonce = self.signing.signers[replica.index()].nonce;
         if let Some(nonce_tick) = self.signing.nonce_ticks.get(&nonce)
             && previous.is_history_lost
-            && !reservation.is_history_lost
-            && reservation.floor_tick < nonce_tick + MAX_OPEN_TICKS
+            && !horizon_record.is_history_lost
+            && horizon_record.floor_tick < nonce_tick + MAX_OPEN_TICKS
         {
             let message = format!(
-                "replica={replica} lost its votes, but has only {reservation:?} after nonce_tick={nonce_tick}"
+                "replica={replica} lost its votes, but has only {horizon_record:?} after nonce_tick={nonce_tick}"
             );
             self.add_violation(Check::VoteDurability, message);
         }
@@ -133,8 +135,8 @@ impl World {
     /// Ends the damage of `replica` once its log is complete for every tick that it may still need.
     fn check_recovery(&mut self, replica: ReplicaId) {
         let signer = &mut self.signing.signers[replica.index()];
-        let (reservation, base_tick) = (signer.reservation, signer.reservation.base.view);
-        if reservation.is_history_lost || base_tick < reservation.floor_tick {
+        let (horizon_record, base_tick) = (signer.horizon_record, signer.horizon_record.base.view);
+        if horizon_record.is_history_lost || base_tick < horizon_record.floor_tick {
             return;
         }
         let nonce_tick = self.signing.nonce_ticks.get(&signer.nonce);
@@ -189,7 +191,7 @@ impl World {
     fn check_horizon(&mut self, replica: ReplicaId, tick: u64) {
         self.check_start_rule(replica, tick);
         self.check_release_tick(replica, tick);
-        let horizon = (self.signing.signers[replica.index()].reservation).horizon_tick;
+        let horizon = (self.signing.signers[replica.index()].horizon_record).horizon_tick;
         if tick > horizon {
             let message = format!("replica={replica} signed tick={tick} above horizon={horizon}");
             self.add_violation(Check::VoteDurability, message);

@@ -311,9 +311,9 @@ fn useless_listings_and_statements_cause_little_traffic() {
 fn certificate_with_repeated_signers_is_refused() {
     let mut cluster = Cluster::start(create_config());
     let batch = cluster.simulation.get_final_batch();
-    let view = (batch.view + 1_000).next_multiple_of(64);
+    let tick = (batch.view + 1_000).next_multiple_of(64);
     let statement = Statement::Finalize(BatchId {
-        view,
+        view: tick,
         height: batch.height + 100,
         ..batch
     });
@@ -328,7 +328,7 @@ fn certificate_with_repeated_signers_is_refused() {
     }]);
     (cluster.simulation).inject_message(X, A, Message::Response(response));
     cluster.wait_until(|cluster| cluster.get_status(A).peers[X.index()].violation_count == 1);
-    assert!(cluster.get_status(A).tick < view);
+    assert!(cluster.get_status(A).tick < tick);
     cluster.finish();
 }
 

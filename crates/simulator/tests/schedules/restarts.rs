@@ -6,7 +6,7 @@ use std::rc::Rc;
 use vumara_adversary::peer::{FloodFault, PeerFault, Strategy};
 use vumara_consensus::Phase;
 use vumara_consensus::message::{Message, Response};
-use vumara_consensus::reservation::RecentStatements;
+use vumara_consensus::participation::RecentStatements;
 use vumara_consensus::timing::MAX_OPEN_TICKS;
 use vumara_protocol::{Certificate, Claim, ReplicaMask, TickStatement, Vote};
 use vumara_simulator::{

@@ -1,6 +1,6 @@
 //! The life cycle of every connection: attempts, handshake, suspicion and replacement.
 //!
-//! A link without a usable connection keeps several candidates open: attempts of different ages,
+//! A channel without a usable connection keeps several candidates open: attempts of different ages,
 //! and the connection that it suspects. The first that delivers a byte is kept.
 
 mod dialer;
@@ -27,7 +27,7 @@ pub(crate) use self::keys::SessionKeys;
 use self::seals::NonceSource;
 use self::sending::{MIN_GATEWAY_DEVICE_COUNT, StagedInputs};
 use self::stream::{Liveness, Stream};
-use crate::endpoint::SLOTS_PER_LINK;
+use crate::endpoint::SLOTS_PER_CHANNEL;
 use crate::monitor::Monitor;
 use crate::timing::*;
 use crate::{Action, ConnectionError, ConnectionId, GroupId, Micros};
@@ -44,7 +44,7 @@ const MAX_GROUP_FRAME_BYTES: usize = 2 + u16::MAX as usize;
 /// The longest frame that a connection without devices can receive: a part of a statement.
 const MAX_PUBLIC_FRAME_BYTES: usize = 11 + vumara_protocol::frame::RECOVERY_PART_BYTES;
 
-type LinkId = (GroupId, ReplicaId);
+type ChannelId = (GroupId, ReplicaId);
 
 /// A connection on which nothing has arrived yet.
 #[derive(Clone, Copy)]
@@ -56,27 +56,27 @@ struct Attempt {
 
 /// The connections of one group to one replica.
 #[derive(Default)]
-struct Link {
+struct Channel {
     stream: Option<Stream>,
     attempts: Vec<Attempt>,
     last_attempt_number: u32,
-    /// The attempts since the link last had a usable connection.
+    /// The attempts since the channel last had a usable connection.
     dial_count: u32,
-    /// The link's entry in its dialer.
+    /// The channel's entry in its dialer.
     due_us: Option<Micros>,
     backoff_us: Micros,
     /// What the last receipt took, or less if a response has been faster since.
     round_trip_us: Micros,
     /// The same, or what a later handshake took, and when that was measured.
     sample: Option<(Micros, Micros)>,
-    /// The link is in `Links::watched`.
+    /// The channel is in `Connections::watched`.
     is_watched: bool,
     /// A connection was suspected during a long frame. If the replica responds afterwards, the link
     /// is taken to be slow, and a long frame explains a silence until this time.
     slow_until_us: Micros,
 }
 
-impl Link {
+impl Channel {
     fn get_usable_stream(&self) -> Option<&Stream> {
         (self.stream.as_ref()).filter(|stream| stream.get_usable_challenge().is_some())
     }
@@ -84,14 +84,14 @@ impl Link {
 
 #[derive(Default)]
 struct Group {
-    links: [Link; REPLICA_COUNT],
+    channels: [Channel; REPLICA_COUNT],
     staged: StagedInputs,
     answer_interval_ms: u8,
     device_count: usize,
     is_suspended: bool,
     output_limit_bytes: usize,
     max_frame_bytes: usize,
-    /// The third shortest of the links'.
+    /// The third shortest of the channels'.
     round_trip_us: Micros,
     /// The third lowest share in the receipts, and when it stops applying.
     report_share: (u8, Micros),
@@ -99,7 +99,7 @@ struct Group {
     next_dial_us: Micros,
 }
 
-/// What [`Links::begin_read`] found.
+/// What [`Connections::begin_read`] found.
 pub(crate) struct ReadState {
     /// The incomplete frame before the new bytes.
     pub(crate) partial_frame: Vec<u8>,
@@ -110,11 +110,11 @@ pub(crate) struct ReadState {
 }
 
 #[derive(Default)]
-pub(crate) struct Links {
+pub(crate) struct Connections {
     groups: Vec<Group>,
     dialers: [Dialer; REPLICA_COUNT],
-    /// The links that may have a running timer.
-    watched: Vec<LinkId>,
+    /// The channels that may have a running timer.
+    watched: Vec<ChannelId>,
     /// The groups that may have staged inputs.
     staged_groups: Vec<GroupId>,
     next_sweep_us: Micros,
@@ -132,12 +132,12 @@ pub(crate) struct Links {
     pub(crate) stored_epoch: Arc<AtomicU32>,
     next_epoch_check: Option<(Micros, ReplicaId)>,
     assemblies: [Option<Assembly>; REPLICA_COUNT],
-    /// The links whose connection has ended or whose votes have expired,
+    /// The channels whose connection has ended or whose votes have expired,
     /// until the client has discarded their votes.
-    pub(crate) lost_connections: Vec<LinkId>,
+    pub(crate) lost_connections: Vec<ChannelId>,
 }
 
-fn create_id((group, replica): LinkId, attempt: u32) -> ConnectionId {
+fn create_id((group, replica): ChannelId, attempt: u32) -> ConnectionId {
     ConnectionId {
         group,
         replica,
@@ -146,7 +146,7 @@ fn create_id((group, replica): LinkId, attempt: u32) -> ConnectionId {
 }
 
 #[inline]
-fn watch_link(watched: &mut Vec<LinkId>, is_watched: &mut bool, id: LinkId) {
+fn watch_channel(watched: &mut Vec<ChannelId>, is_watched: &mut bool, id: ChannelId) {
     if !std::mem::replace(is_watched, true) {
         watched.push(id);
     }
@@ -154,13 +154,13 @@ fn watch_link(watched: &mut Vec<LinkId>, is_watched: &mut bool, id: LinkId) {
 
 /// Must precede each write to the output of `stream`.
 #[inline]
-fn request_flush(actions: &mut VecDeque<Action>, stream: &Stream, id: LinkId) {
+fn request_flush(actions: &mut VecDeque<Action>, stream: &Stream, id: ChannelId) {
     if stream.output.is_empty() {
         actions.push_back(Action::Flush(create_id(id, stream.attempt)));
     }
 }
 
-impl Links {
+impl Connections {
     /// `nonce_seed` must be random and secret.
     pub(crate) fn new(cluster: &Cluster, nonce_seed: [u8; 32]) -> Self {
         let is_rekeyed = |replica: &ReplicaId| cluster.verifier.is_key_replaced(*replica);
@@ -204,13 +204,13 @@ impl Links {
         };
     }
 
-    fn get_link(&mut self, (group, replica): LinkId) -> &mut Link {
-        &mut self.groups[group.0 as usize].links[replica.index()]
+    fn get_channel(&mut self, (group, replica): ChannelId) -> &mut Channel {
+        &mut self.groups[group.0 as usize].channels[replica.index()]
     }
 
     fn find_stream(&mut self, connection: ConnectionId) -> Option<&mut Stream> {
         let group = self.groups.get_mut(connection.group.0 as usize)?;
-        let stream = group.links[connection.replica.index()].stream.as_mut();
+        let stream = group.channels[connection.replica.index()].stream.as_mut();
         stream.filter(|stream| stream.attempt == connection.attempt)
     }
 
@@ -220,7 +220,7 @@ impl Links {
         group: GroupId,
         replica: ReplicaId,
     ) -> Option<ConnectionId> {
-        let stream = &self.groups[group.0 as usize].links[replica.index()].stream;
+        let stream = &self.groups[group.0 as usize].channels[replica.index()].stream;
         Some(create_id((group, replica), stream.as_ref()?.attempt))
     }
 
@@ -234,7 +234,7 @@ impl Links {
 
     pub(crate) fn get_output(&self, connection: ConnectionId) -> &[u8] {
         (self.groups.get(connection.group.0 as usize))
-            .and_then(|group| group.links[connection.replica.index()].stream.as_ref())
+            .and_then(|group| group.channels[connection.replica.index()].stream.as_ref())
             .filter(|stream| stream.attempt == connection.attempt)
             .map_or(&[], Stream::get_output)
     }
@@ -254,10 +254,10 @@ impl Links {
         if let Some(attempt) = self.take_attempt(connection) {
             self.close_stream(id);
             self.stop_dialing(id);
-            let link = &mut self.groups[id.0.0 as usize].links[id.1.index()];
-            link.stream = Some(Stream::new(attempt.number, attempt.started_us, now));
-            link.sample = Some((now - attempt.started_us, now));
-            watch_link(&mut self.watched, &mut link.is_watched, id);
+            let channel = &mut self.groups[id.0.0 as usize].channels[id.1.index()];
+            channel.stream = Some(Stream::new(attempt.number, attempt.started_us, now));
+            channel.sample = Some((now - attempt.started_us, now));
+            watch_channel(&mut self.watched, &mut channel.is_watched, id);
         }
         let stream = self.find_stream(connection)?;
         let liveness = std::mem::replace(&mut stream.liveness, Liveness::Confirmed);
@@ -272,10 +272,13 @@ impl Links {
         if let Liveness::Awaiting { since_us } = liveness {
             // The bytes may respond to an earlier input, so only a receipt shows a shorter path.
             let sample_us = stream.flow.path_us.max(now - since_us);
-            let link = self.get_link(id);
-            link.round_trip_us = link.round_trip_us.min(sample_us);
-            if link.sample.is_some_and(|(last_us, _)| sample_us < last_us) {
-                link.sample = Some((sample_us, now));
+            let channel = self.get_channel(id);
+            channel.round_trip_us = channel.round_trip_us.min(sample_us);
+            if channel
+                .sample
+                .is_some_and(|(last_us, _)| sample_us < last_us)
+            {
+                channel.sample = Some((sample_us, now));
                 self.groups[id.0.0 as usize].update_round_trip(now);
             }
         }
@@ -319,13 +322,17 @@ impl Links {
         }
     }
 
-    /// A handshake of `handshake_us` may show the end of an outage. So the other links of `group` do
+    /// A handshake of `handshake_us` may show the end of an outage. So the other channels of `group` do
     /// not wait for their turns, unless an attempt could be about to succeed.
     fn expedite_attempts(&mut self, now: Micros, group: GroupId, handshake_us: Micros) {
         for replica in ReplicaId::all() {
-            let link = self.get_link((group, replica));
-            let started_us = link.attempts.iter().map(|attempt| attempt.started_us).max();
-            if let (Some(due_us), Some(started_us)) = (link.due_us, started_us) {
+            let channel = self.get_channel((group, replica));
+            let started_us = channel
+                .attempts
+                .iter()
+                .map(|attempt| attempt.started_us)
+                .max();
+            if let (Some(due_us), Some(started_us)) = (channel.due_us, started_us) {
                 let earliest_us = started_us + OVERDUE_US + 2 * handshake_us;
                 self.schedule_attempt((group, replica), Some(due_us.min(earliest_us.max(now))));
             }
@@ -333,9 +340,10 @@ impl Links {
     }
 
     pub(crate) fn record_acceptance(&mut self, now: Micros, connection: ConnectionId) {
-        let link = self.get_link((connection.group, connection.replica));
-        let is_first = link.attempts.iter().all(|it| it.rank != ACCEPTED_RANK);
-        let Some(attempt) = (link.attempts.iter_mut()).find(|it| it.number == connection.attempt)
+        let channel = self.get_channel((connection.group, connection.replica));
+        let is_first = channel.attempts.iter().all(|it| it.rank != ACCEPTED_RANK);
+        let Some(attempt) =
+            (channel.attempts.iter_mut()).find(|it| it.number == connection.attempt)
         else {
             return;
         };
@@ -343,7 +351,7 @@ impl Links {
         if is_first {
             attempt.rank = ACCEPTED_RANK;
         }
-        link.sample = Some((now - started_us, now));
+        channel.sample = Some((now - started_us, now));
         self.groups[connection.group.0 as usize].update_round_trip(now);
         self.dialers[connection.replica.index()].record_acceptance(now, started_us);
     }
@@ -387,15 +395,15 @@ impl Links {
     ) {
         for group in (0..self.groups.len() as u32).map(GroupId) {
             for replica in ReplicaId::all() {
-                let link = &mut self.groups[group.0 as usize].links[replica.index()];
-                let Some(stream) = (link.stream.as_mut())
+                let channel = &mut self.groups[group.0 as usize].channels[replica.index()];
+                let Some(stream) = (channel.stream.as_mut())
                     .filter(|stream| moved == Some(replica) || stream.closes_at_us.is_some())
                 else {
                     continue;
                 };
                 if stream.announced_number > number {
                     stream.closes_at_us = Some(now + CLOSE_TIMEOUT_US);
-                    watch_link(&mut self.watched, &mut link.is_watched, (group, replica));
+                    watch_channel(&mut self.watched, &mut channel.is_watched, (group, replica));
                 } else {
                     let connection = create_id((group, replica), stream.attempt);
                     self.replace_connection(now, connection, ConnectionError::Moved);
@@ -435,7 +443,7 @@ impl Links {
         let id = (connection.group, connection.replica);
         if let Some(attempt) = self.take_attempt(connection) {
             self.actions.push_back(Action::Close(connection));
-            if self.get_link(id).attempts.is_empty() {
+            if self.get_channel(id).attempts.is_empty() {
                 let interval_us = PROBE_INTERVAL_US + 2 * self.get_round_trip(id.0);
                 self.schedule_attempt(id, Some(now.max(attempt.started_us + interval_us)));
             }
@@ -452,24 +460,24 @@ impl Links {
             _ => MAX_BACKOFF_US,
         };
         self.close_stream(id);
-        let link = self.get_link(id);
-        link.backoff_us = PROBE_INTERVAL_US
-            .max(2 * link.backoff_us)
+        let channel = self.get_channel(id);
+        channel.backoff_us = PROBE_INTERVAL_US
+            .max(2 * channel.backoff_us)
             .min(max_backoff_us);
-        let due_us = link.due_us.unwrap_or(now + link.backoff_us);
+        let due_us = channel.due_us.unwrap_or(now + channel.backoff_us);
         self.schedule_attempt(id, Some(due_us));
         self.monitor.record_failure(id.1, was_usable, error);
     }
 
     fn take_attempt(&mut self, connection: ConnectionId) -> Option<Attempt> {
         let group = self.groups.get_mut(connection.group.0 as usize)?;
-        let attempts = &mut group.links[connection.replica.index()].attempts;
+        let attempts = &mut group.channels[connection.replica.index()].attempts;
         let index = (attempts.iter()).position(|attempt| attempt.number == connection.attempt)?;
         Some(attempts.swap_remove(index))
     }
 
-    fn close_stream(&mut self, id: LinkId) {
-        if let Some(stream) = self.get_link(id).stream.take() {
+    fn close_stream(&mut self, id: ChannelId) {
+        if let Some(stream) = self.get_channel(id).stream.take() {
             self.groups[id.0.0 as usize].staged.recipients.remove(id.1);
             self.lost_connections.push(id);
             (self.actions).push_back(Action::Close(create_id(id, stream.attempt)));
@@ -477,46 +485,52 @@ impl Links {
     }
 
     /// Closes the attempts that match `predicate`, and returns whether there was one.
-    fn close_attempts(&mut self, id: LinkId, predicate: impl FnMut(&mut Attempt) -> bool) -> bool {
-        let attempts = &mut self.groups[id.0.0 as usize].links[id.1.index()].attempts;
+    fn close_attempts(
+        &mut self,
+        id: ChannelId,
+        predicate: impl FnMut(&mut Attempt) -> bool,
+    ) -> bool {
+        let attempts = &mut self.groups[id.0.0 as usize].channels[id.1.index()].attempts;
         let (closed, action_count) = (attempts.extract_if(.., predicate), self.actions.len());
         (self.actions).extend(closed.map(|attempt| Action::Close(create_id(id, attempt.number))));
         self.actions.len() > action_count
     }
 
-    fn stop_dialing(&mut self, id: LinkId) {
+    fn stop_dialing(&mut self, id: ChannelId) {
         self.close_attempts(id, |_| true);
         self.schedule_attempt(id, None);
-        self.get_link(id).dial_count = 0;
+        self.get_channel(id).dial_count = 0;
     }
 
-    fn schedule_attempt(&mut self, (group, replica): LinkId, due_us: Option<Micros>) {
+    fn schedule_attempt(&mut self, (group, replica): ChannelId, due_us: Option<Micros>) {
         let due_us = due_us.filter(|_| !self.is_suspended(group));
-        let entry = &mut self.groups[group.0 as usize].links[replica.index()].due_us;
+        let entry = &mut self.groups[group.0 as usize].channels[replica.index()].due_us;
         self.dialers[replica.index()].schedule_group(group, entry, due_us);
     }
 
-    fn start_attempt(&mut self, now: Micros, id: LinkId) {
-        let link = self.get_link(id);
-        let rank = link.dial_count.trailing_zeros().min(MAX_ATTEMPT_RANK);
-        link.dial_count = link.dial_count.wrapping_add(1);
+    fn start_attempt(&mut self, now: Micros, id: ChannelId) {
+        let channel = self.get_channel(id);
+        let rank = channel.dial_count.trailing_zeros().min(MAX_ATTEMPT_RANK);
+        channel.dial_count = channel.dial_count.wrapping_add(1);
         if self.close_attempts(id, |attempt| attempt.rank == rank) {
             (self.monitor).record_failure(id.1, false, ConnectionError::Timeout);
         }
-        let link = &mut self.groups[id.0.0 as usize].links[id.1.index()];
-        let open_numbers = (link.attempts.iter().map(|attempt| attempt.number))
-            .chain(link.stream.as_ref().map(|stream| stream.attempt));
-        let mut number = link.last_attempt_number.wrapping_add(1);
-        while (open_numbers.clone()).any(|open| open % SLOTS_PER_LINK == number % SLOTS_PER_LINK) {
+        let channel = &mut self.groups[id.0.0 as usize].channels[id.1.index()];
+        let open_numbers = (channel.attempts.iter().map(|attempt| attempt.number))
+            .chain(channel.stream.as_ref().map(|stream| stream.attempt));
+        let mut number = channel.last_attempt_number.wrapping_add(1);
+        while (open_numbers.clone())
+            .any(|open| open % SLOTS_PER_CHANNEL == number % SLOTS_PER_CHANNEL)
+        {
             number = number.wrapping_add(1);
         }
-        link.last_attempt_number = number;
-        link.attempts.push(Attempt {
+        channel.last_attempt_number = number;
+        channel.attempts.push(Attempt {
             number,
             rank,
             started_us: now,
         });
-        watch_link(&mut self.watched, &mut link.is_watched, id);
+        watch_channel(&mut self.watched, &mut channel.is_watched, id);
         (self.actions).push_back(Action::Connect(create_id(id, number)));
         let group = &mut self.groups[id.0.0 as usize];
         group.update_round_trip(now);
@@ -545,9 +559,9 @@ impl Links {
             self.was_stalled = is_stalled;
             self.next_sweep_us = now + SWEEP_INTERVAL_US;
             if !is_stalled {
-                // A link that is being checked stays marked as watched, so none is added.
+                // A channel that is being checked stays marked as watched, so none is added.
                 let mut watched = std::mem::take(&mut self.watched);
-                watched.retain(|&id| self.check_link(now, id));
+                watched.retain(|&id| self.check_channel(now, id));
                 self.watched = watched;
             }
         }
@@ -563,8 +577,8 @@ impl Links {
         }
     }
 
-    /// Runs the link's timers, and returns whether it must stay watched.
-    fn check_link(&mut self, now: Micros, id: LinkId) -> bool {
+    /// Runs the channel's timers, and returns whether it must stay watched.
+    fn check_channel(&mut self, now: Micros, id: ChannelId) -> bool {
         let round_trip_us = self.get_round_trip(id.0);
         let close_timeout_us = CLOSE_TIMEOUT_US + 2 * round_trip_us;
         if self.close_attempts(id, |attempt| now >= attempt.started_us + close_timeout_us) {
@@ -572,10 +586,10 @@ impl Links {
         }
         let group = &mut self.groups[id.0.0 as usize];
         let timeout_us = group.get_response_timeout(id.1);
-        let link = &mut group.links[id.1.index()];
-        let Some(stream) = &mut link.stream else {
-            link.is_watched = !link.attempts.is_empty();
-            return link.is_watched;
+        let channel = &mut group.channels[id.1.index()];
+        let Some(stream) = &mut channel.stream else {
+            channel.is_watched = !channel.attempts.is_empty();
+            return channel.is_watched;
         };
         let connection = create_id(id, stream.attempt);
         if stream.closes_at_us.is_some_and(|end_us| now >= end_us) {
@@ -603,17 +617,17 @@ impl Links {
                 return true;
             }
             Liveness::Confirmed => {
-                link.is_watched = stream.closes_at_us.is_some() || stream.flow.needs_receipt()
+                channel.is_watched = stream.closes_at_us.is_some() || stream.flow.needs_receipt()
             }
             Liveness::Awaiting { since_us } if now >= since_us + OVERDUE_US + round_trip_us => {
                 (stream.liveness, is_request_due) = (Liveness::Requested { since_us: now }, true);
             }
             Liveness::Requested { since_us } if now >= since_us + timeout_us => {
                 if stream.is_transferring() {
-                    if now < link.slow_until_us {
+                    if now < channel.slow_until_us {
                         return true;
                     }
-                    link.slow_until_us = now + TRANSFER_TIMEOUT_US;
+                    channel.slow_until_us = now + TRANSFER_TIMEOUT_US;
                 }
                 stream.liveness = Liveness::Suspected { since_us };
                 self.schedule_attempt(id, Some(now));
@@ -628,7 +642,7 @@ impl Links {
             }
             _ => {}
         }
-        let is_watched = link.is_watched;
+        let is_watched = channel.is_watched;
         if is_request_due {
             self.write_receipt_request(now, id);
         }

@@ -11,7 +11,7 @@ use vumara_protocol::{
     SignatureDomain, SignedMessage,
 };
 
-use super::{LinkId, Links, request_flush};
+use super::{ChannelId, Connections, request_flush};
 use crate::{ConnectionError, ConnectionId};
 
 /// A device's keys, of which those of new master secrets replace the ones from its file.
@@ -73,8 +73,8 @@ pub(super) struct KeyRequests {
     renewed: ReplicaMask,
     /// What each replica has stated under its newest public key.
     secret_ids: [Option<SecretId>; REPLICA_COUNT],
-    /// The keys of each link's next request.
-    staged: BTreeMap<LinkId, BTreeSet<KeyName>>,
+    /// The keys of each channel's next request.
+    staged: BTreeMap<ChannelId, BTreeSet<KeyName>>,
 }
 
 impl KeyRequests {
@@ -91,9 +91,9 @@ impl KeyRequests {
         self.secret_ids[replica.index()] = None;
     }
 
-    /// Stages a request if `keys` lacks the key for the link `id`, and returns whether it did.
+    /// Stages a request if `keys` lacks the key for the channel `id`, and returns whether it did.
     #[inline]
-    pub(super) fn request_missing_key(&mut self, id: LinkId, keys: &SessionKeys) -> bool {
+    pub(super) fn request_missing_key(&mut self, id: ChannelId, keys: &SessionKeys) -> bool {
         let is_missing = self.renewed.contains(id.1) && !keys.confirmed.contains(id.1);
         if is_missing {
             (self.staged.entry(id).or_default()).insert((keys.device, keys.generation));
@@ -102,10 +102,11 @@ impl KeyRequests {
     }
 }
 
-impl Links {
+impl Connections {
     pub(super) fn write_key_requests(&mut self) {
         while let Some((id, mut names)) = self.key_requests.staged.pop_first() {
-            let Some(stream) = &mut self.groups[id.0.0 as usize].links[id.1.index()].stream else {
+            let Some(stream) = &mut self.groups[id.0.0 as usize].channels[id.1.index()].stream
+            else {
                 continue;
             };
             // Every answer needs the key of the seals, whose device may be idle.

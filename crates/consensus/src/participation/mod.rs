@@ -16,7 +16,7 @@ mod evidence;
 
 use crate::tick::Role;
 use crate::timing::MAX_OPEN_TICKS;
-use crate::{Phase, Reservation};
+use crate::{HorizonRecord, Phase};
 use evidence::UnloggedTicks;
 pub use evidence::{FAULTY_TICKS_AFTER_LIE, RecentStatements};
 use std::sync::Arc;
@@ -33,7 +33,7 @@ struct Startup {
     nonce: u64,
     /// The first applied tick that includes `nonce`.
     nonce_tick: Option<u64>,
-    logged_record: Reservation,
+    logged_record: HorizonRecord,
     /// This replica's own.
     logged_statements: Vec<Arc<TickStatement>>,
     answered_peers: ReplicaMask,
@@ -58,7 +58,7 @@ impl Startup {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Participation {
     /// As last appended to the log, or about to be.
-    record: Reservation,
+    record: HorizonRecord,
     has_unlogged_change: bool,
     durable_horizon: u64,
     /// A correct replica has applied this tick.
@@ -74,7 +74,7 @@ pub struct Participation {
 impl Participation {
     /// Starts from the log's last `record`, and this replica's `logged_statements`.
     pub fn new(
-        record: Reservation,
+        record: HorizonRecord,
         nonce: u64,
         mut logged_statements: Vec<Arc<TickStatement>>,
     ) -> Self {
@@ -100,13 +100,13 @@ impl Participation {
     /// Returns what the process may sign about `tick`.
     pub fn get_role(&self, tick: u64) -> Role {
         if tick <= self.record.floor_tick.max(self.record.base.view) || tick > self.get_max_tick() {
-            Role::Observer
+            Role::Passive
         } else if tick > self.get_reserved_tick() {
             Role::Participant
         } else if self.is_resumed {
             Role::Abstainer
         } else {
-            Role::Observer
+            Role::Passive
         }
     }
 
@@ -283,7 +283,7 @@ impl Participation {
         limit: u64,
         expected_tick: u64,
         has_sync: bool,
-    ) -> Option<Reservation> {
+    ) -> Option<HorizonRecord> {
         let horizon = self.record.horizon_tick;
         let raises = self.is_admitted()
             && limit > horizon
@@ -295,7 +295,7 @@ impl Participation {
     }
 
     /// Returns the current record, which must outlive a pruning.
-    pub(crate) fn get_record(&self) -> Reservation {
+    pub(crate) fn get_record(&self) -> HorizonRecord {
         self.record
     }
 

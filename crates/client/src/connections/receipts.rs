@@ -5,7 +5,7 @@ use vumara_protocol::frame::Receipt;
 use vumara_protocol::{MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
 use super::stream::Liveness;
-use super::{Group, LinkId, Links, request_flush, watch_link};
+use super::{ChannelId, Connections, Group, request_flush, watch_channel};
 use crate::resends::Priority;
 use crate::timing::*;
 use crate::{ConnectionId, GroupId, Micros};
@@ -19,35 +19,39 @@ fn find_third_lowest<T: Copy + Ord>(values: impl Iterator<Item = T>) -> Option<T
 }
 
 impl Group {
-    /// Ranks the links that work or have just been measured. So a congested link has a long round
+    /// Ranks the channels that work or have just been measured. So a congested link has a long round
     /// trip, and a partition has none. One recent short sample shows that the others were pauses.
     pub(super) fn update_round_trip(&mut self, now: Micros) {
-        let round_trip_us = find_third_lowest(self.links.iter().filter_map(|link| {
-            let (sample_us, sampled_us) = link.sample?;
-            (link.get_usable_stream().is_some() || now < sampled_us + CLOSE_TIMEOUT_US)
+        let round_trip_us = find_third_lowest(self.channels.iter().filter_map(|channel| {
+            let (sample_us, sampled_us) = channel.sample?;
+            (channel.get_usable_stream().is_some() || now < sampled_us + CLOSE_TIMEOUT_US)
                 .then_some(sample_us)
         }));
-        let limit_us = (self.links.iter().filter_map(|link| link.sample))
+        let limit_us = (self.channels.iter().filter_map(|channel| channel.sample))
             .filter(|(_, sampled_us)| now < sampled_us + CLOSE_TIMEOUT_US)
             .map(|(sample_us, _)| 4 * sample_us + OVERDUE_US)
             .fold(MAX_CONGESTED_ROUND_TRIP_US, Micros::min);
         self.round_trip_us = round_trip_us.unwrap_or(0).min(limit_us);
     }
 
-    /// Returns how long a request on the link to `replica` may have no byte in response.
+    /// Returns how long a request on the channel to `replica` may have no byte in response.
     pub(super) fn get_response_timeout(&self, replica: ReplicaId) -> Micros {
-        let own_us = self.links[replica.index()].round_trip_us;
+        let own_us = self.channels[replica.index()].round_trip_us;
         RESPONSE_TIMEOUT_US
             + own_us.min(MAX_ROUND_TRIP_US).max(2 * self.round_trip_us)
             + self.device_count as Micros * RESPONSE_TIMEOUT_PER_DEVICE_US
     }
 }
 
-impl Links {
-    /// Writes a receipt request to the link `id`, after a new nonce if one is due.
-    pub(super) fn write_receipt_request(&mut self, now: Micros, id: LinkId) {
-        let link = &mut self.groups[id.0.0 as usize].links[id.1.index()];
-        let Some(stream) = link.stream.as_mut().filter(|stream| !stream.has_overflowed) else {
+impl Connections {
+    /// Writes a receipt request to the channel `id`, after a new nonce if one is due.
+    pub(super) fn write_receipt_request(&mut self, now: Micros, id: ChannelId) {
+        let channel = &mut self.groups[id.0.0 as usize].channels[id.1.index()];
+        let Some(stream) = channel
+            .stream
+            .as_mut()
+            .filter(|stream| !stream.has_overflowed)
+        else {
             return;
         };
         request_flush(&mut self.actions, stream, id);
@@ -62,14 +66,14 @@ impl Links {
         ) {
             stream.liveness = Liveness::Requested { since_us: now };
         }
-        watch_link(&mut self.watched, &mut link.is_watched, id);
+        watch_channel(&mut self.watched, &mut channel.is_watched, id);
     }
 
     /// Asks each connection of `group_id` for a receipt, unless it has just been asked.
     pub(crate) fn request_receipts(&mut self, now: Micros, group_id: GroupId) {
         for replica in ReplicaId::all() {
             let group = &self.groups[group_id.0 as usize];
-            let Some(stream) = group.links[replica.index()].get_usable_stream() else {
+            let Some(stream) = group.channels[replica.index()].get_usable_stream() else {
                 continue;
             };
             let interval_us = RESEND_TIMEOUT_US.min(RECEIPT_INTERVAL_US + stream.flow.delay_us)
@@ -90,8 +94,8 @@ impl Links {
         self.stalls.record_poll(now);
         let id = (connection.group, connection.replica);
         let group = &mut self.groups[id.0.0 as usize];
-        let link = &mut group.links[id.1.index()];
-        let Some(stream) = (link.stream.as_mut()).filter(|it| it.attempt == connection.attempt)
+        let channel = &mut group.channels[id.1.index()];
+        let Some(stream) = (channel.stream.as_mut()).filter(|it| it.attempt == connection.attempt)
         else {
             return;
         };
@@ -99,12 +103,12 @@ impl Links {
         let Some(round_trip_us) = stream.flow.record_receipt(now, receipt, self.stalls) else {
             return;
         };
-        (link.round_trip_us, link.sample) = (round_trip_us, Some((round_trip_us, now)));
-        watch_link(&mut self.watched, &mut link.is_watched, id);
+        (channel.round_trip_us, channel.sample) = (round_trip_us, Some((round_trip_us, now)));
+        watch_channel(&mut self.watched, &mut channel.is_watched, id);
         let previous_us = group.round_trip_us;
         group.update_round_trip(now);
-        let shares = (group.links.iter())
-            .filter_map(|link| link.get_usable_stream()?.flow.report_share)
+        let shares = (group.channels.iter())
+            .filter_map(|channel| channel.get_usable_stream()?.flow.report_share)
             .filter(|(_, received_us)| now < received_us + REPORT_SHARE_LIFETIME_US);
         let share = find_third_lowest(shares.map(|(share, _)| share));
         group.report_share = (share.unwrap_or(u8::MAX), now + REPORT_SHARE_LIFETIME_US);
@@ -117,9 +121,9 @@ impl Links {
     fn shorten_dial_intervals(&mut self, now: Micros, group: GroupId) {
         let round_trip_us = self.get_round_trip(group);
         for id in ReplicaId::all().map(|replica| (group, replica)) {
-            let link = self.get_link(id);
-            let latest_us = now + link.backoff_us + round_trip_us;
-            let due_us = link.due_us.map(|due_us| due_us.min(latest_us));
+            let channel = self.get_channel(id);
+            let latest_us = now + channel.backoff_us + round_trip_us;
+            let due_us = channel.due_us.map(|due_us| due_us.min(latest_us));
             self.schedule_attempt(id, due_us);
         }
     }
@@ -148,9 +152,9 @@ impl Links {
     /// Returns the time before which 3 replicas have finished with every input of `group` that has
     /// `priority`. One that is older and unanswered is lost.
     pub(crate) fn get_horizon(&self, group: GroupId, priority: Priority) -> Micros {
-        let links = self.groups[group.0 as usize].links.iter();
-        let horizons = links.filter_map(|link| {
-            let stream = link.get_usable_stream()?;
+        let channels = self.groups[group.0 as usize].channels.iter();
+        let horizons = channels.filter_map(|channel| {
+            let stream = channel.get_usable_stream()?;
             // A connection gets its own copies when it becomes usable.
             Some(stream.flow.horizons[priority as usize]).filter(|&it| it > stream.usable_since_us)
         });
@@ -159,9 +163,9 @@ impl Links {
 
     /// Returns the replicas whose connections of `group` have no queue, and so take a resend.
     pub(crate) fn find_drained_replicas(&self, group: GroupId) -> ReplicaMask {
-        let links = &self.groups[group.0 as usize].links;
+        let channels = &self.groups[group.0 as usize].channels;
         let is_drained = |replica: &ReplicaId| {
-            (links[replica.index()].get_usable_stream()).is_some_and(|it| !it.flow.is_backlogged)
+            (channels[replica.index()].get_usable_stream()).is_some_and(|it| !it.flow.is_backlogged)
         };
         ReplicaId::all().filter(is_drained).collect()
     }

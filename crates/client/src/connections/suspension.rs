@@ -2,10 +2,10 @@
 
 use vumara_protocol::ReplicaId;
 
-use super::Links;
+use super::Connections;
 use crate::GroupId;
 
-impl Links {
+impl Connections {
     pub(crate) fn is_suspended(&self, group: GroupId) -> bool {
         self.groups[group.0 as usize].is_suspended
     }
@@ -14,7 +14,7 @@ impl Links {
         self.groups[group.0 as usize].is_suspended = true;
         for replica in ReplicaId::all() {
             if self
-                .get_link((group, replica))
+                .get_channel((group, replica))
                 .get_usable_stream()
                 .is_some()
             {

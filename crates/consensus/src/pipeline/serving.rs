@@ -1,6 +1,6 @@
 //! Answers requests for certificates, batches and snapshots.
 
-use super::History;
+use super::BatchPipeline;
 use crate::finality::is_interim_tick;
 use crate::message::{Request, Response};
 use std::sync::Arc;
@@ -11,13 +11,13 @@ const RESPONSE_BYTES: usize = 256 << 10;
 pub(crate) const MAX_CERTIFICATES_PER_RESPONSE: usize = 24;
 const CERTIFICATE_BYTES: usize = 512;
 
-impl History {
+impl BatchPipeline {
     pub(crate) fn serve_request(&self, request: &Request) -> Response {
         match *request {
             Request::Certificates { min_height } => {
                 let mut certificates = (self.chain.get_certificates())
                     .range(min_height.saturating_add(1)..)
-                    .filter(|(_, certificate)| !is_interim_tick(certificate.statement.view()))
+                    .filter(|(_, certificate)| !is_interim_tick(certificate.statement.tick()))
                     .map(|(_, certificate)| certificate.clone());
                 let highest = certificates.next_back();
                 let selected = highest.into_iter().chain(certificates);
@@ -113,7 +113,7 @@ mod tests {
     fn serves_a_period_above_the_message_limit_in_parts() {
         let (identity, settings) = (create_identities().remove(0), Settings::default());
         let outbox = &mut Outbox::new(identity.replica);
-        let mut history = History::new(identity, &settings, (vec![], None), outbox);
+        let mut pipeline = BatchPipeline::new(identity, &settings, (vec![], None), outbox);
         let create_request = |device| {
             let header = InputHeader {
                 device: vumara_protocol::DeviceId(device),
@@ -125,21 +125,21 @@ mod tests {
         let inputs = Vec::from_iter((0..400).map(create_request));
         let mut expected: Vec<Arc<Batch>> = Vec::new();
         for tick in 1..=65 {
-            let parent = history.chain.get_committed();
+            let parent = pipeline.chain.get_committed();
             let batch = Batch::new(parent, tick, 0, Vec::new(), EncodedInputs::encode(&inputs));
-            history.chain.add_batch(Arc::new(batch));
-            expected.extend(history.chain.commit_next());
+            pipeline.chain.add_batch(Arc::new(batch));
+            expected.extend(pipeline.chain.commit_next());
         }
         expected.pop();
         let certificate = Certificate {
             statement: Statement::Finalize(expected[63].id()),
             signatures: Vec::new(),
         };
-        (history.chain).add_certificate(expected[63].id(), certificate.clone());
+        (pipeline.chain).add_certificate(expected[63].id(), certificate.clone());
 
         let (mut actual, mut finalizations) = (Vec::new(), Vec::new());
-        while let response = history.list_final_batches(actual.len() as u64 + 1)
-            && borsh::object_length(&response).unwrap() < history.limits.max_message_bytes
+        while let response = pipeline.list_final_batches(actual.len() as u64 + 1)
+            && borsh::object_length(&response).unwrap() < pipeline.limits.max_message_bytes
             && let Response::FinalBatches {
                 batches,
                 finalization,

@@ -5,7 +5,7 @@ use crate::test_support::get_replica;
 const CONTRADICTED_TICK: u64 = 60;
 const FORGED_TICK: u64 = 70;
 
-const LOGGED: Reservation = Reservation {
+const LOGGED: HorizonRecord = HorizonRecord {
     horizon_tick: 200,
     floor_tick: 0,
     is_history_lost: false,
@@ -39,7 +39,7 @@ fn show_votes(participation: &mut Participation, index: usize, ticks: &[u64]) {
 
 /// Returns a process that `answer_count` peers have answered, the first with `unlogged_tick`.
 fn start_process(
-    record: Reservation,
+    record: HorizonRecord,
     answer_count: usize,
     unlogged_tick: Option<u64>,
 ) -> Participation {
@@ -53,10 +53,10 @@ fn start_process(
     participation
 }
 
-fn raise_horizon(participation: &mut Participation, limit: u64) -> Reservation {
+fn raise_horizon(participation: &mut Participation, limit: u64) -> HorizonRecord {
     participation.record_decided_tick(limit);
     let record = participation.take_record(limit, limit, true).unwrap();
-    assert_eq!(participation.get_role(limit), Role::Observer);
+    assert_eq!(participation.get_role(limit), Role::Passive);
     participation.record_durable_horizon(record.horizon_tick);
     record
 }
@@ -76,11 +76,11 @@ fn process_resumes_only_when_it_is_needed_and_4_peers_found_nothing_unlogged() {
         let role = if expected {
             Role::Abstainer
         } else {
-            Role::Observer
+            Role::Passive
         };
         assert_eq!(
             [64, 65, 200].map(|tick| participation.get_role(tick)),
-            [Role::Observer, role, role]
+            [Role::Passive, role, role]
         );
     }
 }
@@ -107,7 +107,7 @@ fn only_a_valid_and_recent_lie_explains_unlogged_votes() {
 
 #[test]
 fn lie_does_not_replace_a_lost_log() {
-    let record = Reservation {
+    let record = HorizonRecord {
         is_history_lost: true,
         ..LOGGED
     };
@@ -128,7 +128,7 @@ fn resumed_process_participates_above_the_logged_horizon() {
             Role::Abstainer,
             Role::Participant,
             Role::Participant,
-            Role::Observer
+            Role::Passive
         ]
     );
 }
@@ -141,7 +141,7 @@ fn rejoined_process_signs_only_open_ticks_whatever_its_horizon() {
     participation.try_rejoin();
     participation.record_decided_tick(101);
     let roles = [0, 1, 2].map(|offset| participation.get_role(100 + MAX_OPEN_TICKS + offset));
-    assert_eq!(roles, [Role::Observer, Role::Participant, Role::Observer]);
+    assert_eq!(roles, [Role::Passive, Role::Participant, Role::Passive]);
 }
 
 #[test]
@@ -160,12 +160,12 @@ fn old_disk_never_signs_up_to_its_rejoin_even_after_another_restart() {
     let last_tick = 1_000 + MAX_OPEN_TICKS;
     let rejoined = raise_horizon(&mut participation, last_tick + 10);
     let roles = [last_tick, last_tick + 1].map(|tick| participation.get_role(tick));
-    assert_eq!(roles, [Role::Observer, Role::Participant]);
+    assert_eq!(roles, [Role::Passive, Role::Participant]);
 
     let mut participation = start_process(rejoined, 4, None);
     assert!(!participation.advance_startup(last_tick - 1, 1_300, true));
     assert_eq!(participation.get_phase(), Phase::Starting);
     assert!(participation.advance_startup(last_tick, 1_300, true));
     let roles = [last_tick, last_tick + 1].map(|tick| participation.get_role(tick));
-    assert_eq!(roles, [Role::Observer, Role::Abstainer]);
+    assert_eq!(roles, [Role::Passive, Role::Abstainer]);
 }

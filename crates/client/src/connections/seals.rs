@@ -12,7 +12,7 @@ use vumara_protocol::{
     SignatureDomain, SignedMessage,
 };
 
-use super::Links;
+use super::Connections;
 use crate::timing::{NONCE_INTERVAL_US, VOTE_LIFETIME_US};
 use crate::{ConnectionError, ConnectionId, GroupId, Micros};
 
@@ -88,7 +88,7 @@ impl SealState {
     }
 }
 
-impl Links {
+impl Connections {
     /// Records the seal of the next frame.
     pub(crate) fn record_seal(&mut self, connection: ConnectionId, seal: Seal) {
         if let Some(stream) = self.find_stream(connection) {
@@ -108,7 +108,7 @@ impl Links {
     ) -> Option<Vec<u8>> {
         let (group_id, replica) = (connection.group, connection.replica);
         let group = &mut self.groups[group_id.0 as usize];
-        let stream = (group.links[replica.index()].stream.as_mut())
+        let stream = (group.channels[replica.index()].stream.as_mut())
             .filter(|stream| stream.attempt == connection.attempt)?;
         let state = &mut stream.seals;
         let (seal, (_, _, key)) = (state.next_seal.take()?, state.key?);
@@ -144,9 +144,9 @@ impl Links {
 
     /// Lists the connections of `group` whose votes have expired in `lost_connections`.
     pub(super) fn expire_votes(&mut self, now: Micros, group: GroupId) {
-        let links = &mut self.groups[group.0 as usize].links;
-        for (link, replica) in links.iter_mut().zip(ReplicaId::all()) {
-            if let Some(stream) = &mut link.stream
+        let channels = &mut self.groups[group.0 as usize].channels;
+        for (channel, replica) in channels.iter_mut().zip(ReplicaId::all()) {
+            if let Some(stream) = &mut channel.stream
                 && (stream.seals.expiry_us.take_if(|end_us| now >= *end_us)).is_some()
             {
                 self.lost_connections.push((group, replica));
@@ -193,7 +193,7 @@ impl Links {
         self.nonce_source.rekeyed.insert(replica);
         self.key_requests.forget_secret(replica);
         for (group, index) in self.groups.iter_mut().zip(0..) {
-            if let Some(stream) = &mut group.links[replica.index()].stream {
+            if let Some(stream) = &mut group.channels[replica.index()].stream {
                 stream.seals = SealState {
                     key: stream.seals.key,
                     ..SealState::default()

@@ -1,7 +1,7 @@
 //! Chooses between fetching batches and fetching a snapshot, and does either.
 
 use super::transfer::SnapshotTransfer;
-use super::{History, PendingChange};
+use super::{BatchPipeline, PendingChange};
 use crate::message::{Message, Request};
 use crate::outbox::Outbox;
 use crate::peers::Peers;
@@ -10,7 +10,7 @@ use crate::{Action, LogRecord, Micros};
 use std::sync::Arc;
 use vumara_protocol::{Batch, Checkpoint, MATCH_QUORUM, ReplicaId};
 
-impl History {
+impl BatchPipeline {
     /// Logs and holds a final batch, unless it is already here.
     pub(crate) fn add_batch(&mut self, batch: Arc<Batch>, outbox: &mut Outbox) {
         if self.chain.add_batch(batch.clone()) {

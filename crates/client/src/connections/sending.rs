@@ -5,7 +5,7 @@ use vumara_protocol::frame::{Grouping, InputGroup, Subscription, compute_input_t
 use vumara_protocol::{Input, InputKind, MacTag, REPLICA_COUNT, ReplicaMask};
 
 use super::stream::{Liveness, MAX_SHORT_BYTES};
-use super::{Links, SessionKeys, watch_link};
+use super::{Connections, SessionKeys, watch_channel};
 use crate::{GroupId, Micros};
 
 /// A group with at least this many devices uses group frames.
@@ -20,7 +20,7 @@ pub(super) struct StagedInputs {
     tag_sums: [MacTag; REPLICA_COUNT],
 }
 
-impl Links {
+impl Connections {
     /// Queues `input` on each usable connection of `group` to one of `replicas`. A report waits
     /// for a resend until the epoch is stored.
     #[inline]
@@ -41,8 +41,8 @@ impl Links {
         let mut recipients = ReplicaMask::default();
         let mut secrets = ArrayVec::<_, REPLICA_COUNT>::new();
         for replica in replicas.iter() {
-            let link = &mut group.links[replica.index()];
-            let Some(stream) = &mut link.stream else {
+            let channel = &mut group.channels[replica.index()];
+            let Some(stream) = &mut channel.stream else {
                 continue;
             };
             let Some(challenge) = stream.get_usable_challenge() else {
@@ -50,7 +50,11 @@ impl Links {
             };
             if matches!(stream.liveness, Liveness::Confirmed) {
                 stream.liveness = Liveness::Awaiting { since_us: now };
-                watch_link(&mut self.watched, &mut link.is_watched, (group_id, replica));
+                watch_channel(
+                    &mut self.watched,
+                    &mut channel.is_watched,
+                    (group_id, replica),
+                );
             }
             stream.record_input();
             if stream.get_output().len() >= group.output_limit_bytes {
@@ -114,7 +118,7 @@ impl Links {
             return;
         }
         for replica in staged.recipients.iter() {
-            let Some(stream) = &mut group.links[replica.index()].stream else {
+            let Some(stream) = &mut group.channels[replica.index()].stream else {
                 continue;
             };
             super::request_flush(&mut self.actions, stream, (group_id, replica));

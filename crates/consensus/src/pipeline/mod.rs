@@ -67,7 +67,7 @@ struct PendingChange {
 }
 
 #[derive(Debug)]
-pub(crate) struct History {
+pub(crate) struct BatchPipeline {
     identity: Identity,
     limits: Limits,
     checkpoint_interval_ms: u64,
@@ -101,7 +101,7 @@ pub(crate) struct History {
     proof_request_at: Micros,
 }
 
-impl History {
+impl BatchPipeline {
     pub(crate) fn new(
         identity: Identity,
         settings: &Settings,
@@ -109,7 +109,7 @@ impl History {
         outbox: &mut Outbox,
     ) -> Self {
         let base = (snapshot.as_ref()).map_or(identity.cluster.genesis, |image| image.checkpoint);
-        let mut history = Self {
+        let mut pipeline = Self {
             limits: Limits::new(&identity.cluster.roster),
             identity,
             checkpoint_interval_ms: settings.checkpoint_interval_ms,
@@ -134,13 +134,13 @@ impl History {
             proof_request_at: 0,
         };
         for image in older_snapshots {
-            history.announce_snapshot(image, outbox);
+            pipeline.announce_snapshot(image, outbox);
         }
         if let Some(image) = snapshot {
-            history.restore_state(image.clone(), outbox);
-            history.announce_snapshot(image, outbox);
+            pipeline.restore_state(image.clone(), outbox);
+            pipeline.announce_snapshot(image, outbox);
         }
-        history
+        pipeline
     }
 
     /// Returns whether the disk, once the log is synced, holds everything up to `height`.

@@ -71,7 +71,7 @@ impl Chain {
     /// The tick of the highest certificate that is held, or that [`Self::get_certified_tick`] counts.
     pub(crate) fn get_last_certificate_tick(&self) -> u64 {
         let last = self.certificates.values().next_back();
-        (last.map_or(0, |certificate| certificate.statement.view())).max(self.certified_tick)
+        (last.map_or(0, |certificate| certificate.statement.tick())).max(self.certified_tick)
     }
 
     /// The tick of the highest batch that has had a certificate, other than an interim one.
@@ -134,9 +134,9 @@ impl Chain {
     /// Adds a final batch, and returns whether it is new and needed.
     pub(crate) fn add_batch(&mut self, batch: Arc<Batch>) -> bool {
         let (id, parent) = (batch.id(), batch.parent());
-        let extends_history = id.height + 1 == self.get_retained_height();
+        let extends_retained_chain = id.height + 1 == self.get_retained_height();
         let is_new = !self.batches.contains_key(&id.height)
-            && (id.height > self.committed.height || extends_history);
+            && (id.height > self.committed.height || extends_retained_chain);
         if is_new {
             self.insert_batch(batch);
             self.mark_final(id);
@@ -197,8 +197,8 @@ impl Chain {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::history::History;
     use crate::outbox::Outbox;
+    use crate::pipeline::BatchPipeline;
     use crate::test_support::create_identities;
     use crate::timing::FIRST_TICK;
     use vumara_protocol::{CheckpointVote, SnapshotImage, Statement};
@@ -208,26 +208,26 @@ mod tests {
         let identities = create_identities();
         let (identity, settings) = (identities[0].clone(), crate::Settings::default());
         let outbox = &mut Outbox::new(identity.replica);
-        let mut history = History::new(identity, &settings, (vec![], None), outbox);
+        let mut pipeline = BatchPipeline::new(identity, &settings, (vec![], None), outbox);
         // A power loss has prevented the certificate of height 2.
         for (height, expected) in [(1, 1), (2, 2), (3, 2), (4, 4)] {
-            let (parent, tick) = (history.chain.get_committed(), FIRST_TICK + height);
+            let (parent, tick) = (pipeline.chain.get_committed(), FIRST_TICK + height);
             let batch = Batch::new(parent, tick, 0, Vec::new(), Default::default());
-            history.chain.add_batch(Arc::new(batch));
-            let id = history.chain.commit_next().unwrap().id();
+            pipeline.chain.add_batch(Arc::new(batch));
+            let id = pipeline.chain.commit_next().unwrap().id();
             let certificate = Certificate {
                 statement: Statement::Finalize(id),
                 signatures: Vec::new(),
             };
             if height != 2 {
-                history.chain.add_certificate(id, certificate);
+                pipeline.chain.add_certificate(id, certificate);
             }
             let image = Arc::new(SnapshotImage::new(id, vec![height as u8]));
             let sign_vote = |signer| CheckpointVote::sign(signer, image.checkpoint);
-            (identities.iter()).for_each(|it| history.checkpoints.add_vote(&sign_vote(it), true));
-            (history.checkpoints).add_image(image.clone(), sign_vote(&identities[0]), true);
-            assert!(history.advance_checkpoints(0, outbox));
-            assert_eq!(history.chain.get_retained_height(), expected);
+            (identities.iter()).for_each(|it| pipeline.checkpoints.add_vote(&sign_vote(it), true));
+            (pipeline.checkpoints).add_image(image.clone(), sign_vote(&identities[0]), true);
+            assert!(pipeline.advance_checkpoints(0, outbox));
+            assert_eq!(pipeline.chain.get_retained_height(), expected);
         }
     }
 }

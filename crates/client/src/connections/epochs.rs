@@ -6,7 +6,7 @@ use vumara_protocol::frame::{RecoveryPart, RecoveryRequest, StatementAssembler};
 use vumara_protocol::{Cluster, ReplicaId, ReplicaMask};
 
 use super::keys::KeyRequests;
-use super::{Links, create_id, request_flush};
+use super::{Connections, create_id, request_flush};
 use crate::timing::{EPOCH_CHECK_INTERVAL_US, TRANSFER_TIMEOUT_US};
 use crate::{ConnectionError, ConnectionId, GroupId, Micros};
 
@@ -16,7 +16,7 @@ pub(super) struct Assembly {
     assembler: StatementAssembler,
 }
 
-impl Links {
+impl Connections {
     #[inline]
     pub(crate) fn is_epoch_stored(&self) -> bool {
         self.stored_epoch.load(Ordering::Acquire) == self.epoch
@@ -28,7 +28,7 @@ impl Links {
         request: RecoveryRequest,
     ) {
         let group = &mut self.groups[connection.group.0 as usize];
-        let stream = group.links[connection.replica.index()].stream.as_mut();
+        let stream = group.channels[connection.replica.index()].stream.as_mut();
         if let Some(stream) = stream.filter(|it| it.attempt == connection.attempt)
             && stream.get_output().len() < 2 * group.output_limit_bytes
         {
@@ -43,7 +43,7 @@ impl Links {
         self.assemblies = Default::default();
         for group in (0..self.groups.len() as u32).map(GroupId) {
             for replica in ReplicaId::all() {
-                if let Some(stream) = &self.get_link((group, replica)).stream
+                if let Some(stream) = &self.get_channel((group, replica)).stream
                     && (stream.challenge.is_some() || stream.announced_epoch.is_some())
                 {
                     let connection = create_id((group, replica), stream.attempt);
@@ -96,14 +96,14 @@ impl Links {
         self.key_requests = KeyRequests::new(cluster, ReplicaMask::default());
         for group in (0..self.groups.len() as u32).map(GroupId) {
             for id in ReplicaId::all().map(|replica| (group, replica)) {
-                let link = self.get_link(id);
-                match &link.stream {
+                let channel = self.get_channel(id);
+                match &channel.stream {
                     Some(stream) if stream.announced_epoch > Some(cluster.epoch) => continue,
                     Some(stream) => {
                         let connection = create_id(id, stream.attempt);
                         self.replace_connection(now, connection, ConnectionError::EpochEnded);
                     }
-                    None if link.due_us.is_none() && link.attempts.is_empty() => continue,
+                    None if channel.due_us.is_none() && channel.attempts.is_empty() => continue,
                     None => {}
                 }
                 self.stop_dialing(id);
