@@ -259,7 +259,8 @@ impl Configurations {
     pub fn new(
         log: ChangeLog,
         cluster: &Arc<Cluster>,
-        (initial, current): (&Configuration, Configuration),
+        initial: &Configuration,
+        current: Configuration,
     ) -> Result<Self, String> {
         Ok(Self {
             chain: log.verify_chain(cluster)?,
@@ -331,7 +332,9 @@ impl Configurations {
         &mut self,
         context: &CommandContext,
         window_ms: u64,
-        (byte_count, offset, part): (u32, u32, &[u8]),
+        byte_count: u32,
+        offset: u32,
+        part: &[u8],
     ) -> Result<Transition, Box<ClusterReply>> {
         let refuse = |refusal| Box::new(ClusterReply::Refused(refusal));
         if (self

@@ -314,7 +314,8 @@ impl Sensor {
     fn handle_probe_answer(
         &mut self,
         now: Micros,
-        (replica, epoch): (ReplicaId, u32),
+        replica: ReplicaId,
+        epoch: u32,
         acknowledgement: &Acknowledgement,
         tag: MacTag,
         outbox: &mut Outbox,
@@ -361,7 +362,8 @@ impl Sensor {
             } else if !self.session.probes.is_empty() {
                 self.handle_probe_answer(
                     now,
-                    (replica, epoch),
+                    replica,
+                    epoch,
                     acknowledgement,
                     received.tag,
                     outbox,

@@ -330,7 +330,8 @@ impl SignedDevice {
     fn handle_probe_answer(
         &mut self,
         now: Micros,
-        (replica, frame): (ReplicaId, &AnswerFrame<'_>),
+        replica: ReplicaId,
+        frame: &AnswerFrame<'_>,
         checker: &mut SignatureChecker,
         outbox: &mut Outbox,
     ) -> Result<(), ConnectionError> {
@@ -366,7 +367,8 @@ impl SignedDevice {
     pub(crate) fn handle_answer(
         &mut self,
         now: Micros,
-        (replica, frame): (ReplicaId, &AnswerFrame<'_>),
+        replica: ReplicaId,
+        frame: &AnswerFrame<'_>,
         checker: &mut SignatureChecker,
         outbox: &mut Outbox,
     ) -> Result<(), ConnectionError> {
@@ -383,7 +385,7 @@ impl SignedDevice {
                 let monitor = &mut outbox.connections.monitor;
                 monitor.record_late_vote(replica, is_matching, *batch, &mut outbox.events);
             }
-            return self.handle_probe_answer(now, (replica, frame), checker, outbox);
+            return self.handle_probe_answer(now, replica, frame, checker, outbox);
         };
         let (answer, proof) = self.decode_vote(replica, frame)?;
         let tally = &mut self.session.outstanding[index].tally;

@@ -154,7 +154,8 @@ impl<S> Connection<S> {
     pub fn dial(
         now: Instant,
         socket: S,
-        (keys, dialer): (&PeerKeys, ReplicaId),
+        keys: &PeerKeys,
+        dialer: ReplicaId,
         remote: SocketAddr,
     ) -> Result<Self> {
         let (mut config, id) = (keys.client.clone(), keys.create_dial_id(dialer));

@@ -62,7 +62,8 @@ fn log_failure(peer: ReplicaId, error: &anyhow::Error) {
 impl<S> Peer<S> {
     pub fn new(
         now: Instant,
-        (own_id, id): (ReplicaId, ReplicaId),
+        own_id: ReplicaId,
+        id: ReplicaId,
         keys: PeerKeys,
         address: SocketAddr,
         max_message_bytes: usize,
@@ -252,7 +253,7 @@ impl<S> Peer<S> {
             let result = (network.dial_peer(self.id, self.address))
                 .map_err(Into::into)
                 .and_then(|socket| {
-                    Connection::dial(now, socket, (&self.keys, self.own_id), self.address)
+                    Connection::dial(now, socket, &self.keys, self.own_id, self.address)
                 });
             self.dialed = result.inspect_err(|error| log_failure(self.id, error)).ok();
         }

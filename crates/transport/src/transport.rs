@@ -45,13 +45,7 @@ impl<N: Network> Transport<N> {
         let own_id = credentials.replica;
         let create_peer = |id: ReplicaId| {
             let (keys, address) = (PeerKeys::new(credentials, id)?, dial_addresses[id.index()]);
-            Ok(Peer::new(
-                now,
-                (own_id, id),
-                keys,
-                address,
-                max_message_bytes,
-            ))
+            Ok(Peer::new(now, own_id, id, keys, address, max_message_bytes))
         };
         let ids = ReplicaId::all().cycle().skip(own_id.index() + 1);
         Ok(Self {

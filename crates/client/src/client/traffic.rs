@@ -54,7 +54,8 @@ impl Client {
         };
         device.handle_answer(
             now,
-            (connection.replica, frame),
+            connection.replica,
+            frame,
             &mut self.checker,
             &mut self.outbox,
         )?;

@@ -214,7 +214,7 @@ impl Node {
 
     pub(super) fn advance_pipeline(&mut self, now: Micros, live: &[ReplicaId]) {
         let applied_tick = self.ledger.get_applied_tick();
-        (self.pipeline).catch_up(now, applied_tick, (&self.peers, live), &mut self.outbox);
+        (self.pipeline).catch_up(now, applied_tick, &self.peers, live, &mut self.outbox);
         self.commit_batches(None);
         (self.pipeline).dispatch_batches(now, self.cursors.min_reply_height, &mut self.outbox);
         // An input is complete once this replica can answer it, with its own result or its peers'.

@@ -190,7 +190,8 @@ impl Node {
             pipeline: BatchPipeline::new(
                 identity.clone(),
                 &settings,
-                (start.older_snapshots, start.snapshot),
+                start.older_snapshots,
+                start.snapshot,
                 &mut outbox,
             ),
             relay: RelayBudgets::new(),

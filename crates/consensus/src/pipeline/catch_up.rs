@@ -56,7 +56,8 @@ impl BatchPipeline {
         &mut self,
         now: Micros,
         applied_tick: u64,
-        (peers, live): (&Peers, &[ReplicaId]),
+        peers: &Peers,
+        live: &[ReplicaId],
         outbox: &mut Outbox,
     ) {
         let round_trip = peers.compute_quorum_round_trip(live);
@@ -81,7 +82,7 @@ impl BatchPipeline {
             }
             outbox.wake_at(now + HEARTBEAT_INTERVAL / 2);
         }
-        (self.fetcher).request_batches(now, &self.chain, applied_tick, (live, round_trip), outbox);
+        (self.fetcher).request_batches(now, &self.chain, applied_tick, live, round_trip, outbox);
         if self.fetcher.is_fetching()
             || self.execution.alarm.is_some()
             || self.execution.dispatched.is_none()

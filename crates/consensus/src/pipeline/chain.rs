@@ -208,7 +208,7 @@ mod tests {
         let identities = create_identities();
         let (identity, settings) = (identities[0].clone(), crate::Settings::default());
         let outbox = &mut Outbox::new(identity.replica);
-        let mut pipeline = BatchPipeline::new(identity, &settings, (vec![], None), outbox);
+        let mut pipeline = BatchPipeline::new(identity, &settings, vec![], None, outbox);
         // A power loss has prevented the certificate of height 2.
         for (height, expected) in [(1, 1), (2, 2), (3, 2), (4, 4)] {
             let (parent, tick) = (pipeline.chain.get_committed(), FIRST_TICK + height);

@@ -53,7 +53,8 @@ impl Fetcher {
         now: Micros,
         chain: &Chain,
         max_tick: u64,
-        (peers, round_trip): (&[ReplicaId], Micros),
+        peers: &[ReplicaId],
+        round_trip: Micros,
         outbox: &mut Outbox,
     ) {
         let previous = std::mem::take(&mut self.gaps);

@@ -105,7 +105,8 @@ impl BatchPipeline {
     pub(crate) fn new(
         identity: Identity,
         settings: &Settings,
-        (older_snapshots, snapshot): (Vec<Arc<SnapshotImage>>, Option<Arc<SnapshotImage>>),
+        older_snapshots: Vec<Arc<SnapshotImage>>,
+        snapshot: Option<Arc<SnapshotImage>>,
         outbox: &mut Outbox,
     ) -> Self {
         let base = (snapshot.as_ref()).map_or(identity.cluster.genesis, |image| image.checkpoint);

@@ -113,7 +113,7 @@ mod tests {
     fn serves_a_period_above_the_message_limit_in_parts() {
         let (identity, settings) = (create_identities().remove(0), Settings::default());
         let outbox = &mut Outbox::new(identity.replica);
-        let mut pipeline = BatchPipeline::new(identity, &settings, (vec![], None), outbox);
+        let mut pipeline = BatchPipeline::new(identity, &settings, vec![], None, outbox);
         let create_request = |device| {
             let header = InputHeader {
                 device: vumara_protocol::DeviceId(device),

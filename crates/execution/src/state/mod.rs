@@ -63,7 +63,7 @@ fn apply_changes(
     initial: &Configuration,
 ) -> Result<Configurations, ExecutionError> {
     (changes.compute_configuration(initial))
-        .and_then(|current| Configurations::new(changes, cluster, (initial, current)))
+        .and_then(|current| Configurations::new(changes, cluster, initial, current))
         .map_err(|error| ExecutionError::InvalidSnapshot(format!("changes: {error}")))
 }
 

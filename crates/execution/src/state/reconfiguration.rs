@@ -29,7 +29,9 @@ impl CurrentState {
                 match configurations.add_part(
                     context,
                     self.configuration.parameters.confirmation_window_ms,
-                    (byte_count, offset, &bytes),
+                    byte_count,
+                    offset,
+                    &bytes,
                 ) {
                     Ok(transition) => self.apply_transition(transition)?,
                     Err(reply) => *reply,

@@ -165,7 +165,7 @@ impl TestCluster {
             })
             .fold(LinkSet::default(), LinkSet::union);
         for replica in ReplicaId::all() {
-            let dial_addresses = self.route_links((replica, false), partitioned_links)?;
+            let dial_addresses = self.route_links(replica, false, partitioned_links)?;
             let config = ReplicaConfig::edit_file(&self.directory, replica, |config| {
                 config.dial_addresses.extend(dial_addresses);
                 config.consensus = scenario.replicas.consensus;
@@ -173,7 +173,7 @@ impl TestCluster {
             })?;
             if self.twins.duplicated.contains(replica) {
                 let twin_config = ReplicaConfig {
-                    dial_addresses: self.route_links((replica, true), partitioned_links)?,
+                    dial_addresses: self.route_links(replica, true, partitioned_links)?,
                     ..config.clone()
                 };
                 let directory = self.work_directory.join(format!("twin-{replica}"));
@@ -240,15 +240,14 @@ impl TestCluster {
     /// Returns the addresses that a replica's original process or its twin dials.
     fn route_links(
         &mut self,
-        (replica, is_twin): (ReplicaId, bool),
+        replica: ReplicaId,
+        is_twin: bool,
         partitioned_links: LinkSet,
     ) -> Result<BTreeMap<ReplicaId, SocketAddr>> {
         let peers = ReplicaId::all().filter(|&peer| peer != replica);
         peers
             .map(|peer| {
-                let target = self
-                    .twins
-                    .add_route(&self.config, (replica, is_twin), peer)?;
+                let target = self.twins.add_route(&self.config, replica, is_twin, peer)?;
                 Ok((
                     peer,
                     self.proxy
@@ -270,13 +269,7 @@ impl TestCluster {
                 let ids = first_id..first_id + fault.get_device_count();
                 first_id = ids.end;
                 if fault.area == self.area {
-                    start_faulty_devices(
-                        &self.config,
-                        &keys,
-                        ids,
-                        (variant, scenario.seed),
-                        switch,
-                    )?;
+                    start_faulty_devices(&self.config, &keys, ids, variant, scenario.seed, switch)?;
                 }
             }
         }

@@ -114,7 +114,8 @@ pub fn start_faulty_devices(
     cluster: &ClusterConfig,
     keys: &ProvisioningKeys,
     device_ids: Range<u32>,
-    (variant, seed): (Option<DeviceFault>, u64),
+    variant: Option<DeviceFault>,
+    seed: u64,
     switch: &Arc<FaultSwitch>,
 ) -> Result<()> {
     let set_count = device_ids.len().min(MAX_CONNECTION_SET_COUNT);

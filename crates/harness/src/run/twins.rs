@@ -53,7 +53,8 @@ impl Twins {
     pub fn add_route(
         &mut self,
         cluster: &ClusterConfig,
-        (dialer, is_dialer_twin): (ReplicaId, bool),
+        dialer: ReplicaId,
+        is_dialer_twin: bool,
         acceptor: ReplicaId,
     ) -> Result<SocketAddr> {
         let target = cluster.get_replica(acceptor).addresses.peer;

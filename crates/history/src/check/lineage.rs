@@ -52,7 +52,8 @@ pub(super) fn validate_epochs(
 /// by which its last kept batch had been decided.
 fn scan_answers(
     history: &History,
-    (previous_epoch, recovery): (u32, &Recovery),
+    previous_epoch: u32,
+    recovery: &Recovery,
     collector: &ViolationCollector,
 ) -> Result<Micros, HistoryError> {
     let kept_height = recovery.last_kept_height;
@@ -132,7 +133,7 @@ pub(super) fn list_lineages(
         };
         let cutoff = Cutoff {
             height: next.last_kept_height,
-            decided_us: scan_answers(history, (epoch, next), collector)?,
+            decided_us: scan_answers(history, epoch, next, collector)?,
         };
         for stream in &mut streams {
             stream.cutoff = Some(stream.cutoff.map_or(cutoff, |it| it.min(cutoff)));

@@ -133,7 +133,8 @@ fn get_chain_key(operation: &Operation) -> InputVersion {
 /// Checks an answer against real time, its own input and the key generation.
 fn check_response(
     context: &Context<'_>,
-    (revocations, rotations): (&Revocations, &Rotations),
+    revocations: &Revocations,
+    rotations: &Rotations,
     operation: &Operation,
     response: &Response,
 ) {
@@ -285,7 +286,7 @@ pub(super) fn check_device(
     deadline::check_waits(context, &operations, may_be_revoked, statistics);
     for operation in &operations {
         if let Some(response) = &operation.response {
-            check_response(context, (revocations, &rotations), operation, response);
+            check_response(context, revocations, &rotations, operation, response);
         }
     }
     check_opens(context, &operations);

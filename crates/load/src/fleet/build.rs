@@ -162,7 +162,7 @@ impl Fleet {
         }
 
         let dispatchers =
-            create_dispatchers(&setup, &mut client, (region_index, &region), &train_handles)?;
+            create_dispatchers(&setup, &mut client, region_index, &region, &train_handles)?;
         let incidents = create_incident_dispatchers(&setup, &mut client, region_index)?;
         let stop_sources = create_stop_sources(&setup, &mut client, random, region_index)?;
         let dispatcher_count = dispatchers.len()

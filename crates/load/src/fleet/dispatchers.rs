@@ -42,7 +42,8 @@ pub(super) struct SimulatedDispatcher {
 pub(super) fn create_dispatchers(
     setup: &Setup,
     clients: &mut Clients,
-    (region_index, region): (usize, &Region),
+    region_index: usize,
+    region: &Region,
     train_handles: &[TrainHandle],
 ) -> Result<Vec<SimulatedDispatcher>, LoadError> {
     let mut dispatchers = Vec::new();
