@@ -14,7 +14,7 @@ static NEXT_INPUTS: LazyLock<EncodedInputs> =
 
 fn run_input(data: &[u8]) {
     let batch = BatchId {
-        view: 5,
+        tick: 5,
         height: 5,
         time_ms: 5000,
         ..BatchId::default()

@@ -171,7 +171,7 @@ pub fn list_rounds() -> Vec<Vec<Input>> {
 pub fn create_batch(parent: BatchId, inputs: EncodedInputs) -> Batch {
     Batch::new(
         parent,
-        parent.view + 1,
+        parent.tick + 1,
         parent.time_ms.saturating_add(1000),
         Vec::new(),
         inputs,

@@ -122,7 +122,7 @@ impl FalseStatements {
 
     fn forge_upgrade(&self, number: u32, release: Release) -> UpgradeCertificate {
         let mut checkpoint = self.signers[0].cluster.genesis;
-        (checkpoint.batch.view, checkpoint.batch.height) = (u64::MAX / 2, u64::MAX / 2);
+        (checkpoint.batch.tick, checkpoint.batch.height) = (u64::MAX / 2, u64::MAX / 2);
         let statement = UpgradeStatement {
             number,
             checkpoint,

@@ -454,7 +454,7 @@ impl Configurations {
             amendment: change.amendment.clone(),
             epoch: chain.current().epoch,
             height: batch.height,
-            first_tick: change.compute_first_tick(batch.view),
+            first_tick: change.compute_first_tick(batch.tick),
         };
         chain
             .append_link(link)

@@ -38,7 +38,7 @@ fn has_stall(cluster: &LocalCluster) -> bool {
     batches.iter().any(|first| {
         (batches
             .iter()
-            .filter(|it| it.view.abs_diff(first.view) <= 160))
+            .filter(|it| it.tick.abs_diff(first.tick) <= 160))
         .any(|it| it.time_ms > first.time_ms + 2_000)
     })
 }

@@ -73,7 +73,7 @@ pub enum LogRecord {
 impl LogRecord {
     /// Returns whether a log with this record continues after the epoch's first batch.
     pub fn follows_first_period(&self) -> bool {
-        matches!(self, Self::Horizon(horizon_record) if horizon_record.base.view >= FIRST_TICK)
+        matches!(self, Self::Horizon(horizon_record) if horizon_record.base.tick >= FIRST_TICK)
     }
 
     /// Returns the first record of a log that replaces a missing or corrupt one.

@@ -149,7 +149,7 @@ impl Benchmark {
         let mut inputs = received.inputs.to_vec();
         inputs.sort_by(Input::compare_for_voting);
         let inputs = EncodedInputs::encode(&inputs);
-        let tick = self.last_batch.view + 1;
+        let tick = self.last_batch.tick + 1;
         // Logical time takes one step per second.
         let aged_height =
             self.last_batch.height * u64::from(time_ms % 1000 < self.batch_interval_ms);
@@ -215,7 +215,7 @@ impl Benchmark {
         let (parent, inputs) = (self.last_batch, EncodedInputs::default());
         let batch = Arc::new(Batch::new(
             parent,
-            parent.view + 1,
+            parent.tick + 1,
             parent.time_ms,
             vec![],
             inputs,

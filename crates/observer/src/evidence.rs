@@ -32,11 +32,11 @@ impl FinalRun {
             );
             // Otherwise keys that have been replaced could extend the log at their own ticks.
             ensure!(
-                batch.id().view > last_batch.view,
+                batch.id().tick > last_batch.tick,
                 "the batch at height={} has tick={}, expected more than {}",
                 batch.id().height,
-                batch.id().view,
-                last_batch.view
+                batch.id().tick,
+                last_batch.tick
             );
             last_batch = batch.id();
         }
@@ -84,7 +84,7 @@ impl CertifiedCheckpoint {
         cluster
             .verify_certificate(
                 SignatureDomain::Checkpoint,
-                self.checkpoint.batch.view,
+                self.checkpoint.batch.tick,
                 &self.checkpoint,
                 &self.signatures,
                 MATCH_QUORUM,

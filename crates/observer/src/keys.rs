@@ -144,7 +144,7 @@ impl ReplicaKeys {
             })
         };
         verify(&self.cluster).or_else(|error| {
-            ((0..self.chain.find_number_at_tick(batch.view)).rev())
+            ((0..self.chain.find_number_at_tick(batch.tick)).rev())
                 .take_while(was_unpublished)
                 .find_map(|number| verify(self.chain.get_cluster(number)).ok())
                 .ok_or(error)
@@ -159,7 +159,7 @@ impl ReplicaKeys {
         batch: BatchId,
         verify: impl Fn(&Cluster) -> Result<T>,
     ) -> Result<T> {
-        let number = self.chain.find_number_at_tick(batch.view);
+        let number = self.chain.find_number_at_tick(batch.tick);
         self.verify_stored(batch, &verify).or_else(|error| {
             match self.logged_chain.number() + 1 == number {
                 true => verify(self.chain.get_cluster(number - 1)).map_err(|_| error),

@@ -66,7 +66,8 @@ impl BatchVersion {
 #[serde(deny_unknown_fields)]
 pub struct BatchId {
     /// The tick that formed the batch, or its view if it is of version 1.
-    pub view: u64,
+    #[serde(rename = "view")]
+    pub tick: u64,
     /// One more than the parent's height.
     pub height: u64,
     /// The median of the replicas' wall clocks. It is only a label, and may be less than the parent's.
@@ -80,7 +81,7 @@ pub struct BatchId {
 pub struct BatchHeader {
     /// See [`Batch::parent`].
     pub parent: BatchId,
-    /// See [`BatchId::view`].
+    /// See [`BatchId::tick`].
     pub tick: u64,
     /// See [`BatchId::time_ms`].
     pub time_ms: u64,
@@ -129,7 +130,7 @@ impl Batch {
     ) -> Self {
         Self {
             id: BatchId {
-                view: tick,
+                tick,
                 time_ms,
                 ..BatchId::default()
             },
@@ -147,7 +148,7 @@ impl Batch {
     pub fn from_header(header: BatchHeader, inputs: EncodedInputs) -> Self {
         Self {
             id: BatchId {
-                view: header.tick,
+                tick: header.tick,
                 time_ms: header.time_ms,
                 ..BatchId::default()
             },
@@ -212,7 +213,7 @@ impl Batch {
     /// Writes everything before the inputs.
     fn write_header<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let nonce_count = self.restart_nonces.len() as u32 | self.version.to_bits();
-        let fields = (self.parent, self.id.view, self.id.time_ms, nonce_count);
+        let fields = (self.parent, self.id.tick, self.id.time_ms, nonce_count);
         BorshSerialize::serialize(&fields, writer)?;
         let aged_height = (self.version >= BatchVersion::V2).then_some(&self.aged_height);
         (self.restart_nonces.iter().chain(aged_height))
@@ -300,7 +301,7 @@ impl BorshDeserialize for Batch {
         let version = BatchVersion::from_bits(nonce_count & VERSION_BITS)?;
         let batch = Self {
             id: BatchId {
-                view: tick,
+                tick,
                 time_ms,
                 ..BatchId::default()
             },

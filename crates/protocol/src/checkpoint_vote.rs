@@ -28,7 +28,7 @@ impl CheckpointVote {
     pub fn is_valid(&self, cluster: &Cluster) -> bool {
         cluster.verify_signature(
             SignatureDomain::Checkpoint,
-            self.checkpoint.batch.view,
+            self.checkpoint.batch.tick,
             &self.checkpoint,
             self.signer,
             &self.signature,

@@ -82,7 +82,7 @@ pub struct UpgradeStatement {
 impl UpgradeStatement {
     /// Returns the outgoing release's last tick.
     pub fn get_last_tick(&self) -> u64 {
-        self.checkpoint.batch.view
+        self.checkpoint.batch.tick
     }
 
     /// Returns whether the statement is about `upgrade`.

@@ -36,7 +36,7 @@ impl Statement {
     /// The tick that the statement is about.
     pub const fn tick(&self) -> u64 {
         match self {
-            Self::Notarize(batch) | Self::Finalize(batch) => batch.view,
+            Self::Notarize(batch) | Self::Finalize(batch) => batch.tick,
             Self::Nullify(tick) => *tick,
         }
     }

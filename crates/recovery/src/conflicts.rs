@@ -30,7 +30,7 @@ pub(super) fn check_histories(
         sources.iter().zip(sources.iter().skip(1))
     {
         ensure!(
-            first.view < second.view && first.height < second.height,
+            first.tick < second.tick && first.height < second.height,
             "the inputs hold conflicting histories: final batch={first:?} in {first_source} is no \
              ancestor of final batch={second:?} in {second_source}. Recover from only one history"
         );

@@ -147,13 +147,13 @@ impl Survivor {
     /// Iterates over the ticks of the batches that it stores or names as final.
     fn iter_final_ticks(&self) -> impl Iterator<Item = u64> {
         let logged = self.records.iter().filter_map(|record| match record {
-            LogRecord::Batch(batch) => Some(batch.id().view),
+            LogRecord::Batch(batch) => Some(batch.id().tick),
             LogRecord::Certificate(certificate) => Some(certificate.statement.tick()),
-            LogRecord::CheckpointVotes(votes) => Some(votes.first()?.checkpoint.batch.view),
-            LogRecord::Horizon(horizon_record) => Some(horizon_record.base.view),
+            LogRecord::CheckpointVotes(votes) => Some(votes.first()?.checkpoint.batch.tick),
+            LogRecord::Horizon(horizon_record) => Some(horizon_record.base.tick),
             _ => None,
         });
-        logged.chain(self.snapshots.iter().map(|it| it.checkpoint.batch.view))
+        logged.chain(self.snapshots.iter().map(|it| it.checkpoint.batch.tick))
     }
 
     /// Returns the evidence that this directory lacks votes of its replica, which ran on another one.
@@ -202,7 +202,7 @@ impl Survivor {
         let finalization = (survivors.iter().flat_map(Self::iter_certificates))
             .chain(audit_tail.into_iter().flat_map(|tail| &tail.finalizations))
             .find(|it| {
-                matches!(it.statement, Statement::Finalize(batch) if batch.view > last_tick)
+                matches!(it.statement, Statement::Finalize(batch) if batch.tick > last_tick)
                     && it.signatures.iter().any(|(signer, _)| *signer == replica)
                     && it.verify(&cluster).is_ok()
             })?;

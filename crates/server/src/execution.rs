@@ -294,7 +294,7 @@ pub(crate) struct EventSender {
 impl EventSender {
     pub fn send_event(&self, event: ExecutionEvent) -> Result<()> {
         if let ExecutionEvent::Executed { batch, .. } = &event {
-            tracing::trace!(tick = batch.view, stage = "executed");
+            tracing::trace!(tick = batch.tick, stage = "executed");
         }
         let is_routine = matches!(event, ExecutionEvent::Executed { .. });
         // The receiver is gone only during a shutdown.

@@ -140,7 +140,7 @@ impl OrderingThread {
         self.node.set_archived_height(progress.copied_height);
         let is_synced = |batch: &mut BatchId| batch.height <= progress.synced_height;
         while let Some(batch) = self.pending_prunes.pop_front_if(is_synced) {
-            self.log.push_command(LogCommand::Prune(batch.view));
+            self.log.push_command(LogCommand::Prune(batch.tick));
         }
         if let Some(batch) = self.pending_prunes.front() {
             self.archive.request_sync(batch.height);

@@ -48,7 +48,7 @@ fn read_state(disk: &MemoryFileSystem) -> (Option<SnapshotImage>, Vec<LogRecord>
 fn create_batch(parent: BatchId) -> Arc<Batch> {
     Arc::new(Batch::new(
         parent,
-        parent.view + 64,
+        parent.tick + 64,
         0,
         Vec::new(),
         Default::default(),

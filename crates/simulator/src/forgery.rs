@@ -29,7 +29,7 @@ impl World {
         }
         self.count_effect(Effect::ForgedVotes);
         let batch = BatchId {
-            view: FIRST_TICK + (PERIOD_TICKS << 20),
+            tick: FIRST_TICK + (PERIOD_TICKS << 20),
             height: 1 << 20,
             ..BatchId::default()
         };

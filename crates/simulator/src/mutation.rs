@@ -66,7 +66,7 @@ fn mutate_number(value: u64, random: &mut Random) -> u64 {
 
 fn mutate_batch_id(mut batch: BatchId, random: &mut Random) -> BatchId {
     match random.random_range(0..4) {
-        0 => batch.view = mutate_number(batch.view, random),
+        0 => batch.tick = mutate_number(batch.tick, random),
         1 => batch.height = mutate_number(batch.height, random),
         2 => batch.time_ms = mutate_number(batch.time_ms, random),
         _ => batch.digest.0[0] ^= 1,
@@ -170,7 +170,7 @@ fn mutate_response(mut response: Response, random: &mut Random) -> Response {
                 let (id, inputs) = (batch.id(), EncodedInputs::encode(&[]));
                 *batch = Arc::new(Batch::new(
                     batch.parent(),
-                    id.view,
+                    id.tick,
                     id.time_ms,
                     vec![0],
                     inputs,

@@ -69,7 +69,7 @@ pub(super) struct Flood {
 
 fn create_batch_id(context: &mut Context<'_>, tick: u64) -> BatchId {
     BatchId {
-        view: tick.next_multiple_of(PERIOD_TICKS),
+        tick: tick.next_multiple_of(PERIOD_TICKS),
         height: tick,
         time_ms: u64::MAX,
         digest: Digest(context.random.random()),

@@ -78,7 +78,7 @@ fn alter_batch(batch: &Batch, bytes: Vec<u8>) -> Arc<Batch> {
         bytes,
     };
     let (parent, id) = (batch.parent(), batch.id());
-    Arc::new(Batch::new(parent, id.view, id.time_ms + 1, vec![], inputs))
+    Arc::new(Batch::new(parent, id.tick, id.time_ms + 1, vec![], inputs))
 }
 
 fn falsify_response(context: &Context<'_>, request: &Request, lie: Lie) -> Response {
@@ -133,7 +133,7 @@ fn falsify_response(context: &Context<'_>, request: &Request, lie: Lie) -> Respo
 }
 
 fn falsify_checkpoint(mut checkpoint: Checkpoint) -> Checkpoint {
-    checkpoint.batch.view += FALSE_HEIGHT_OFFSET;
+    checkpoint.batch.tick += FALSE_HEIGHT_OFFSET;
     checkpoint.batch.height += FALSE_HEIGHT_OFFSET;
     checkpoint.byte_count = u64::MAX;
     checkpoint.root.0[0] ^= 1;

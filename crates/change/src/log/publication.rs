@@ -26,7 +26,7 @@ impl Configurations {
         else {
             return;
         };
-        if self.chain.find_number_at_tick(batch.id().view) == self.chain.number() {
+        if self.chain.find_number_at_tick(batch.id().tick) == self.chain.number() {
             last.activation_height.get_or_insert(batch.id().height);
             let epoch = self.chain.current().epoch;
             last.signed_link = (SignedLink::list_publications(batch).into_iter())
@@ -40,7 +40,7 @@ impl Configurations {
         let number = self.chain.number();
         match self.log.get_unpublished_change().map(|it| it.link.clone()) {
             None => ClusterReply::Published { number },
-            Some(link) if self.chain.find_number_at_tick(batch.view) < number => {
+            Some(link) if self.chain.find_number_at_tick(batch.tick) < number => {
                 ClusterReply::Pending { link }
             }
             Some(link) => ClusterReply::Current { link },

@@ -81,7 +81,7 @@ impl Ledger {
 
     /// Continues after `tip`, which ends a period or precedes the first tick.
     pub(crate) fn skip_to(&mut self, tip: BatchId) {
-        self.applied_tick = tip.view.max(FIRST_TICK - 1);
+        self.applied_tick = tip.tick.max(FIRST_TICK - 1);
         (self.tip, self.time_ms) = (tip, tip.time_ms);
         self.clocks = OwnerClocks::default();
         self.listings.clear();
@@ -98,7 +98,7 @@ impl Ledger {
 
     /// Returns the newest batch, once the epoch has one.
     pub(crate) fn get_tip(&self) -> Option<BatchId> {
-        (self.tip.view >= FIRST_TICK).then_some(self.tip)
+        (self.tip.tick >= FIRST_TICK).then_some(self.tip)
     }
 
     /// Returns whether only a tick with 5 sets can form the next batch, however many pass.
@@ -222,7 +222,7 @@ fn select_ranked(
 fn find_predecessor(cluster: &Cluster, sets: &[&Arc<InputSet>]) -> BatchId {
     let certificates = sets.iter().filter_map(|set| set.predecessor.as_ref());
     let batches = certificates.filter_map(|certificate| match certificate.statement {
-        Statement::Notarize(batch) | Statement::Finalize(batch) if batch.view < FIRST_TICK => {
+        Statement::Notarize(batch) | Statement::Finalize(batch) if batch.tick < FIRST_TICK => {
             certificate.verify(cluster).is_ok().then_some(batch)
         }
         _ => None,

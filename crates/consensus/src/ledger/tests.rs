@@ -24,7 +24,7 @@ fn list_inputs(ledger: &mut Ledger, owners: &[usize], inputs: &[Input]) -> Optio
 
 fn create_ledger(seed: u64) -> Ledger {
     let tip = BatchId {
-        view: FIRST_TICK,
+        tick: FIRST_TICK,
         ..BatchId::default()
     };
     Ledger::new(tip, seed, false)
@@ -132,7 +132,7 @@ fn malformed_set_counts_as_empty() {
 fn first_batch_extends_the_highest_valid_certificate_of_version_1() {
     let identities = create_identities();
     let create_id = |tick| BatchId {
-        view: tick,
+        tick,
         height: 3,
         ..BatchId::default()
     };

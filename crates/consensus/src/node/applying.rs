@@ -30,7 +30,7 @@ impl Node {
         }
         self.skip_to_proven_batch(now, !is_applied);
         self.skip_empty_ticks(now);
-        let base_tick = self.participation.get_base().view;
+        let base_tick = self.participation.get_base().tick;
         // One more period stays, for peers that lag a little.
         (self.ticks).prune_through(
             base_tick
@@ -151,18 +151,18 @@ impl Node {
         let is_overdue = is_incomplete
             && self.get_waiting_time(now) >= compute_tick_timeout(self.clock.hop_bound);
         let min_gap = if is_overdue { 0 } else { PERIOD_TICKS };
-        if is_period_end(target.view) && target.view > applied_tick + min_gap {
+        if is_period_end(target.tick) && target.tick > applied_tick + min_gap {
             tracing::debug!(
                 applied_tick,
-                tick = target.view,
+                tick = target.tick,
                 "skipping to a proven batch"
             );
-            let base_tick = self.participation.get_base().view;
-            (self.confirmations).record_skip(applied_tick, base_tick, target.view);
+            let base_tick = self.participation.get_base().tick;
+            (self.confirmations).record_skip(applied_tick, base_tick, target.tick);
             self.ledger.skip_to(target);
             self.pipeline.chain.mark_final(target);
-            self.lister.window.discard_through(target.view);
-            if target.view > applied_tick + WINDOW_TICKS {
+            self.lister.window.discard_through(target.tick);
+            if target.tick > applied_tick + WINDOW_TICKS {
                 self.lister.pool.drop_waiting();
             }
             self.cursors.applied_at = now;
@@ -175,12 +175,12 @@ impl Node {
     fn commit_batches(&mut self, formed: Option<(BatchId, &[InputHeader])>) {
         while let Some((batch, headers)) = self.pipeline.commit_next(formed) {
             self.lister.pool.mark_final(&headers);
-            if is_period_end(batch.view) {
+            if is_period_end(batch.tick) {
                 self.cursors.unsigned_batch = Some(batch);
-                self.requeue_skipped_period(batch.view);
+                self.requeue_skipped_period(batch.tick);
             }
             let is_interim =
-                is_interim_tick(batch.view) && batch == self.pipeline.chain.get_highest();
+                is_interim_tick(batch.tick) && batch == self.pipeline.chain.get_highest();
             if is_interim && self.may_finalize(batch) {
                 self.outbox.defer_until_next_sync(Deferred::Finalize(batch));
             }
@@ -189,7 +189,7 @@ impl Node {
             && self.may_finalize(batch)
         {
             self.cursors.unsigned_batch = None;
-            if batch.view > self.participation.get_base().view {
+            if batch.tick > self.participation.get_base().tick {
                 self.outbox.defer_until_persisted(Deferred::Finalize(batch));
             }
         }
@@ -197,7 +197,7 @@ impl Node {
 
     fn may_finalize(&self, batch: BatchId) -> bool {
         self.pipeline.is_complete_through(batch.height)
-            && batch.view <= self.pipeline.get_known_key_tick()
+            && batch.tick <= self.pipeline.get_known_key_tick()
     }
 
     /// Only applying `last_tick` tells which listings its period left unmatched. If it was skipped,
@@ -234,7 +234,7 @@ impl Node {
         let executed = self.pipeline.execution.executed;
         match Some(executed) == self.ledger.get_tip() {
             true => self.ledger.get_applied_tick(),
-            false => executed.view,
+            false => executed.tick,
         }
     }
 
@@ -309,7 +309,7 @@ impl Node {
     pub(super) fn add_certificate(&mut self, certificate: Certificate) {
         if let Statement::Finalize(batch) = certificate.statement {
             self.outbox
-                .append_record(batch.view, LogRecord::Certificate(certificate.clone()));
+                .append_record(batch.tick, LogRecord::Certificate(certificate.clone()));
             self.pipeline.chain.add_certificate(batch, certificate);
             self.raise_base(batch);
         }
@@ -317,7 +317,7 @@ impl Node {
 
     /// Records that 5 replicas have synced everything up to `batch`.
     pub(super) fn raise_base(&mut self, batch: BatchId) {
-        if is_period_end(batch.view) {
+        if is_period_end(batch.tick) {
             self.participation.raise_base(batch);
         }
     }

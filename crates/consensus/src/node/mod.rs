@@ -144,7 +144,7 @@ impl Node {
         let mut horizon_record = find_horizon_record(&start.records);
         if let Some(last_batch) = start.upgrade.last_batch {
             horizon_record.base = horizon_record.base.max(last_batch);
-            let is_outdated = |image: &SnapshotImage| image.checkpoint.batch.view < last_batch.view;
+            let is_outdated = |image: &SnapshotImage| image.checkpoint.batch.tick < last_batch.tick;
             start.snapshot.take_if(|image| is_outdated(image));
             start.older_snapshots.retain(|image| !is_outdated(image));
         }
@@ -215,7 +215,7 @@ impl Node {
         let base = self.participation.get_base();
         let (chain, mut certified) = (&mut self.pipeline.chain, base);
         for record in &records {
-            self.ticks.restore_record(base.view, record);
+            self.ticks.restore_record(base.tick, record);
             if let LogRecord::Version1Batch(batch) = record {
                 chain.add_candidate(batch.clone());
             } else if let LogRecord::CheckpointVotes(votes) = record {

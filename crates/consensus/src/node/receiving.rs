@@ -153,7 +153,7 @@ impl Node {
         }
         let applied_tick = self.ledger.get_applied_tick();
         let first_tick = applied_tick
-            .min(self.participation.get_base().view)
+            .min(self.participation.get_base().tick)
             .max(FIRST_TICK - 1)
             + 1;
         if tick <= applied_tick + MAX_LEAD_TICKS {
@@ -414,7 +414,7 @@ impl Node {
             let is_verifiable = vote.is_valid(cluster);
             let first_key_tick = *cluster.verifier.find_key_ticks(sender, u32::MAX).start();
             require(
-                is_verifiable || vote.checkpoint.batch.view < first_key_tick,
+                is_verifiable || vote.checkpoint.batch.tick < first_key_tick,
                 "an invalid signature",
             )?;
             self.pipeline.checkpoints.add_vote(vote, is_verifiable);
@@ -438,8 +438,8 @@ impl Node {
         let is_new = (self.pipeline.checkpoints.certified)
             .is_none_or(|held| held.batch.height < checkpoint.batch.height)
             // The previous release's votes name a state in its own format.
-            && checkpoint.batch.view > self.upgrades.previous_tick
-            && !(self.identity.cluster.verifier).is_tick_obsolete(checkpoint.batch.view);
+            && checkpoint.batch.tick > self.upgrades.previous_tick
+            && !(self.identity.cluster.verifier).is_tick_obsolete(checkpoint.batch.tick);
         // A proof can fail repeatedly, and certificates can use up `unknown_key_budget`, so it has its own limit.
         let due_at = &mut self.cursors.checkpoint_proof_at[sender.index()];
         if is_new && now >= *due_at {
@@ -467,10 +467,10 @@ impl Node {
         };
         let chain = &self.pipeline.chain;
         let is_new = (batch.height > chain.get_committed().height
-            || batch.view > self.participation.get_base().view)
+            || batch.tick > self.participation.get_base().tick)
             && !chain.get_certificates().contains_key(&batch.height)
-            && !self.identity.cluster.verifier.is_tick_obsolete(batch.view);
-        let are_keys_known = batch.view <= self.pipeline.get_known_key_tick();
+            && !self.identity.cluster.verifier.is_tick_obsolete(batch.tick);
+        let are_keys_known = batch.tick <= self.pipeline.get_known_key_tick();
         let budget = match are_keys_known {
             true => &mut self.peers[sender].signature_budget,
             false => &mut self.peers[sender].unknown_key_budget,

@@ -18,7 +18,7 @@ const FUTURE_PERIOD: u64 = 1 << 20;
 
 fn create_batch(period: u64) -> BatchId {
     BatchId {
-        view: FIRST_TICK + period * PERIOD_TICKS,
+        tick: FIRST_TICK + period * PERIOD_TICKS,
         height: period,
         ..BatchId::default()
     }

@@ -420,11 +420,11 @@ impl Node {
     /// to it, so it is only a latency ahead of the clock, and the 2 syncs that the next one may take.
     pub(super) fn extend_horizon_record(&mut self, now: Micros) {
         // The first certificate is for the period of the first batch.
-        let base_tick = (self.participation.get_base().view).max(self.pipeline.empty_tick);
+        let base_tick = (self.participation.get_base().tick).max(self.pipeline.empty_tick);
         let lead_count = TICKS_IN_FLIGHT + 2 * self.syncs.duration / self.clock.interval;
         let provable_tick = (self.confirmations).get_provable_tick(
             self.ledger.get_applied_tick(),
-            self.participation.get_base().view,
+            self.participation.get_base().tick,
         );
         let limit = (self.clock.get_listing_tick() + lead_count)
             .min(self.participation.get_max_open_tick() + 2 * self.syncs.opened_tick_count)
@@ -445,7 +445,7 @@ impl Node {
             .participation
             .take_record(limit, expected_tick, has_sync);
         if let Some(record) = changed.or(has_pruned.then(|| self.participation.get_record())) {
-            let retained_tick = record.horizon_tick.max(record.base.view);
+            let retained_tick = record.horizon_tick.max(record.base.tick);
             self.outbox
                 .append_record(retained_tick, LogRecord::Horizon(record));
             self.outbox

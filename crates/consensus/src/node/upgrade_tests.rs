@@ -18,7 +18,7 @@ const LATER: Micros = 10 * SECOND;
 
 fn create_image(tick: u64, content: u8) -> Arc<SnapshotImage> {
     let batch = BatchId {
-        view: tick,
+        tick,
         height: tick - FIRST_TICK,
         ..BatchId::default()
     };

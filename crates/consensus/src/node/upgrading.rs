@@ -49,7 +49,7 @@ impl LogRecord {
     /// Returns the first record of a release that continues after `last_batch`.
     pub fn create_release_start(last_batch: BatchId, is_history_lost: bool) -> Self {
         Self::Horizon(HorizonRecord {
-            horizon_tick: last_batch.view,
+            horizon_tick: last_batch.tick,
             floor_tick: 0,
             is_history_lost,
             base: last_batch,
@@ -76,7 +76,7 @@ pub(super) struct Upgrades {
 impl Upgrades {
     pub(super) fn new(start: UpgradeStart) -> Self {
         let mut upgrades = Self {
-            previous_tick: start.last_batch.map_or(0, |batch| batch.view),
+            previous_tick: start.last_batch.map_or(0, |batch| batch.tick),
             is_admitted: start.is_admitted && start.last_batch.is_some(),
             scheduled: None,
             votes: Default::default(),
@@ -244,7 +244,7 @@ impl Node {
         let (certificate, received_at) = self.upgrades.certificate.as_ref()?;
         let (checkpoint, chain) = (certificate.statement.checkpoint, &self.pipeline.chain);
         let snapshot = (self.pipeline.checkpoints)
-            .find_image_at_tick(checkpoint.batch.view)
+            .find_image_at_tick(checkpoint.batch.tick)
             .filter(|image| image.checkpoint == checkpoint);
         let timeout = match self.pipeline.execution.dispatched {
             _ if snapshot.is_some() => 0,
@@ -258,7 +258,7 @@ impl Node {
         let heights = (first_height..=checkpoint.batch.height).take_while(|_| snapshot.is_some());
         let record = self.participation.get_record();
         // Only a replica that has lost the record of this upgrade has a later horizon.
-        let is_history_lost = record.is_history_lost || record.horizon_tick > checkpoint.batch.view;
+        let is_history_lost = record.is_history_lost || record.horizon_tick > checkpoint.batch.tick;
         Some(UpgradeExport {
             certificate: certificate.clone(),
             snapshot: snapshot.cloned(),

@@ -60,7 +60,7 @@ fn assert_only_simultaneous_votes_count(has_counted: impl Fn(Timing) -> bool) {
 
 fn create_future_batch() -> BatchId {
     BatchId {
-        view: FIRST_TICK + (PERIOD_TICKS << 20),
+        tick: FIRST_TICK + (PERIOD_TICKS << 20),
         height: 1 << 20,
         ..BatchId::default()
     }

@@ -79,7 +79,7 @@ impl Participation {
         mut logged_statements: Vec<Arc<TickStatement>>,
     ) -> Self {
         logged_statements
-            .retain(|held| held.tick.saturating_add(FAULTY_TICKS_AFTER_LIE) > record.base.view);
+            .retain(|held| held.tick.saturating_add(FAULTY_TICKS_AFTER_LIE) > record.base.tick);
         Self {
             record,
             has_unlogged_change: false,
@@ -99,7 +99,7 @@ impl Participation {
 
     /// Returns what the process may sign about `tick`.
     pub fn get_role(&self, tick: u64) -> Role {
-        if tick <= self.record.floor_tick.max(self.record.base.view) || tick > self.get_max_tick() {
+        if tick <= self.record.floor_tick.max(self.record.base.tick) || tick > self.get_max_tick() {
             Role::Passive
         } else if tick > self.get_reserved_tick() {
             Role::Participant
@@ -193,7 +193,7 @@ impl Participation {
                 _ => statement.tick <= self.previous_horizon,
             };
             !is_logged
-                && statement.tick > startup.logged_record.floor_tick.max(self.record.base.view)
+                && statement.tick > startup.logged_record.floor_tick.max(self.record.base.tick)
                 && statement.tick <= self.rejoin_tick.unwrap_or(u64::MAX)
         };
         startup.unlogged_ticks[peer.index()] = shown.find_unlogged_ticks(is_unlogged, &is_valid);
@@ -271,7 +271,7 @@ impl Participation {
     }
 
     pub(crate) fn raise_base(&mut self, base: BatchId) {
-        if base.view > self.record.base.view {
+        if base.tick > self.record.base.tick {
             self.record.base = base;
         }
     }

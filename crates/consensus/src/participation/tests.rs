@@ -10,7 +10,7 @@ const LOGGED: HorizonRecord = HorizonRecord {
     floor_tick: 0,
     is_history_lost: false,
     base: BatchId {
-        view: 64,
+        tick: 64,
         height: 1,
         time_ms: 0,
         digest: vumara_protocol::Digest([0; 32]),

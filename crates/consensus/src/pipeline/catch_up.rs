@@ -14,7 +14,7 @@ impl BatchPipeline {
     /// Logs and holds a final batch, unless it is already here.
     pub(crate) fn add_batch(&mut self, batch: Arc<Batch>, outbox: &mut Outbox) {
         if self.chain.add_batch(batch.clone()) {
-            outbox.append_record(batch.id().view, LogRecord::Batch(batch));
+            outbox.append_record(batch.id().tick, LogRecord::Batch(batch));
         }
     }
 
@@ -44,7 +44,7 @@ impl BatchPipeline {
             self.proof_request_at = now + SILENCE_TIMEOUT / 2;
             let committed = self.chain.get_committed();
             // A tick has at most one batch.
-            let unapplied_count = committed.view.saturating_sub(applied_tick);
+            let unapplied_count = committed.tick.saturating_sub(applied_tick);
             let min_height = committed.height.saturating_sub(unapplied_count + 1);
             outbox.broadcast(Message::Request(Request::Certificates { min_height }));
             outbox.broadcast(Message::Request(Request::Checkpoints));
@@ -62,7 +62,7 @@ impl BatchPipeline {
     ) {
         let round_trip = peers.compute_quorum_round_trip(live);
         match self.select_transfer_target(now, peers) {
-            Some(target) if target.batch.view <= applied_tick => {
+            Some(target) if target.batch.tick <= applied_tick => {
                 self.choose_transfer(now, target, compute_stall_timeout(round_trip));
             }
             Some(_) => {}
@@ -113,7 +113,7 @@ impl BatchPipeline {
             let committed = self.chain.get_committed();
             self.pending_changes
                 .extend((height > committed.height).then_some(PendingChange {
-                    first_tick: committed.view,
+                    first_tick: committed.tick,
                     last_height: height,
                 }));
             self.chain.skip_to(target.batch);

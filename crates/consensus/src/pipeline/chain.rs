@@ -111,8 +111,8 @@ impl Chain {
 
     pub(crate) fn add_certificate(&mut self, batch: BatchId, certificate: Certificate) {
         self.certificates.insert(batch.height, certificate);
-        if !is_interim_tick(batch.view) {
-            self.certified_tick = self.certified_tick.max(batch.view);
+        if !is_interim_tick(batch.tick) {
+            self.certified_tick = self.certified_tick.max(batch.tick);
         }
         self.mark_final(batch);
     }

@@ -178,7 +178,7 @@ impl Checkpoints {
     }
 
     pub(crate) fn find_image_at_tick(&self, tick: u64) -> Option<&Arc<SnapshotImage>> {
-        (self.images.values().map(|held| &held.image)).find(|it| it.checkpoint.batch.view == tick)
+        (self.images.values().map(|held| &held.image)).find(|it| it.checkpoint.batch.tick == tick)
     }
 
     pub(crate) fn retain_served_image(&mut self, now: Micros, peer: ReplicaId, root: &Digest) {

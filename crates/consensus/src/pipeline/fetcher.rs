@@ -59,7 +59,7 @@ impl Fetcher {
     ) {
         let previous = std::mem::take(&mut self.gaps);
         let gaps = (chain.iter_gaps())
-            .take_while(|(batch, _)| batch.view <= max_tick && !peers.is_empty());
+            .take_while(|(batch, _)| batch.tick <= max_tick && !peers.is_empty());
         for (batch, min_height) in gaps.take(MAX_GAP_COUNT) {
             let (mut due_at, mut last_index) =
                 (previous.get(&batch.height).copied()).unwrap_or((now, self.last_index));

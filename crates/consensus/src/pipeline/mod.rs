@@ -154,13 +154,13 @@ impl BatchPipeline {
 
     /// Returns whether execution is within a window of the newest batch.
     pub(crate) fn is_current(&self) -> bool {
-        self.execution.executed.view + WINDOW_TICKS >= self.chain.get_highest().view
+        self.execution.executed.tick + WINDOW_TICKS >= self.chain.get_highest().tick
     }
 
     /// Returns the highest tick whose keys this replica certainly knows.
     pub(crate) fn get_known_key_tick(&self) -> u64 {
         let first_tick = self.pending_changes.front().map(|change| change.first_tick);
-        (first_tick.unwrap_or(self.chain.get_committed().view)).max(self.empty_tick)
+        (first_tick.unwrap_or(self.chain.get_committed().tick)).max(self.empty_tick)
             + KEY_ACTIVATION_TICKS
     }
 
@@ -213,7 +213,7 @@ impl BatchPipeline {
         }
         self.pending_changes
             .extend(may_change_keys.then_some(PendingChange {
-                first_tick: batch.id().view,
+                first_tick: batch.id().tick,
                 last_height: batch.id().height,
             }));
         Some((batch.id(), headers.into()))
@@ -266,7 +266,7 @@ impl BatchPipeline {
             .retain(|change| change.last_height > executed_height);
         let known_tick = self.get_known_key_tick();
         for image in std::mem::take(&mut self.unsigned_images) {
-            match image.checkpoint.batch.view <= known_tick {
+            match image.checkpoint.batch.tick <= known_tick {
                 true => self.announce_snapshot(image, outbox),
                 false => self.unsigned_images.push(image),
             }
@@ -329,14 +329,14 @@ impl BatchPipeline {
     fn record_period_end(&mut self, batch: BatchId) -> bool {
         self.has_key_command |=
             (self.pending_changes.iter()).any(|change| change.last_height == batch.height);
-        if !is_period_end(batch.view) {
+        if !is_period_end(batch.tick) {
             return false;
         }
         let get_interval = |batch: BatchId| batch.time_ms / self.checkpoint_interval_ms;
         let is_checkpoint = self.period_end.0.replace(batch).map(get_interval)
             != Some(get_interval(batch))
-            || batch.view.is_multiple_of(MAX_CHECKPOINT_TICKS)
-            || (self.has_key_command && batch.view.is_multiple_of(KEY_CHECKPOINT_TICKS));
+            || batch.tick.is_multiple_of(MAX_CHECKPOINT_TICKS)
+            || (self.has_key_command && batch.tick.is_multiple_of(KEY_CHECKPOINT_TICKS));
         if is_checkpoint {
             self.has_key_command = false;
             self.period_end.1 = batch.height;
@@ -346,7 +346,7 @@ impl BatchPipeline {
 
     fn restore_state(&mut self, image: Arc<SnapshotImage>, outbox: &mut Outbox) {
         let batch = image.checkpoint.batch;
-        self.period_end = (Some(batch).filter(|batch| is_period_end(batch.view)), 0);
+        self.period_end = (Some(batch).filter(|batch| is_period_end(batch.tick)), 0);
         self.has_key_command = false;
         self.execution.dispatched = Some(batch);
         self.execution.restored_height = batch.height;
@@ -362,7 +362,7 @@ impl BatchPipeline {
         self.unsaved_height.take_if(|unsaved| *unsaved == height);
         let is_suspect = self.execution.alarm.is_some() || height < self.execution.restored_height;
         let vote = CheckpointVote::sign(&self.identity, image.checkpoint);
-        let is_key_expired = image.checkpoint.batch.view > *self.identity.find_key_ticks().end();
+        let is_key_expired = image.checkpoint.batch.tick > *self.identity.find_key_ticks().end();
         if (is_certified || !is_suspect) && !is_key_expired {
             let is_verifiable = vote.is_valid(&self.identity.cluster);
             self.checkpoints.add_image(image, vote, is_verifiable);
@@ -374,7 +374,7 @@ impl BatchPipeline {
     pub(crate) fn list_verifiable_votes(&self) -> Vec<CheckpointVote> {
         let mut votes = self.checkpoints.list_own_votes();
         let first_key_tick = *self.identity.find_key_ticks().start();
-        votes.retain(|vote| vote.checkpoint.batch.view >= first_key_tick);
+        votes.retain(|vote| vote.checkpoint.batch.tick >= first_key_tick);
         votes
     }
 
@@ -387,7 +387,7 @@ impl BatchPipeline {
         let stable = self
             .checkpoints
             .find_stable(self.stable_height)
-            .filter(|stable| stable.batch.view >= FIRST_TICK);
+            .filter(|stable| stable.batch.tick >= FIRST_TICK);
         if let Some(stable) = stable {
             // One more interval of batches stays in memory, for peers and observers that lag a little.
             self.chain
@@ -395,7 +395,7 @@ impl BatchPipeline {
             self.stable_height = stable.batch.height;
             let votes = Vec::from_iter(self.checkpoints.iter_verifiable_votes(&stable).copied());
             self.checkpoints.stable_votes.clone_from(&votes);
-            outbox.append_record(stable.batch.view, LogRecord::CheckpointVotes(votes));
+            outbox.append_record(stable.batch.tick, LogRecord::CheckpointVotes(votes));
             outbox.defer_until_persisted(Deferred::Prune(stable.batch));
         }
         if self.chain.get_byte_count() > self.limits.max_retained_bytes {

@@ -54,7 +54,7 @@ pub struct ConflictingHistories {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MissingHistory {
     /// The highest certified batch, which no snapshot, bodies and ticks lead to.
-    #[error("height={} of tick={} is certified, but no input leads to it", .0.height, .0.view)]
+    #[error("height={} of tick={} is certified, but no input leads to it", .0.height, .0.tick)]
     Batch(BatchId),
     /// The first decided tick whose outcome is unknown.
     #[error("tick={0} was decided, but no survivor has logged its outcome")]
@@ -187,7 +187,7 @@ impl<'a> Evidence<'a> {
             // Ticks replay only from a period's end, but an interim certificate can prove a later tip.
             let parents = chain.batches.iter().map(|batch| batch.parent());
             let base = (ancestors.iter().copied().chain(parents).chain([tip]))
-                .rfind(|batch| batch.view < FIRST_TICK || is_period_end(batch.view));
+                .rfind(|batch| batch.tick < FIRST_TICK || is_period_end(batch.tick));
             let replayed = base.and_then(|base| {
                 let (mut batches, missing_tick) = self.derive_children(&ticks, base, intact_count);
                 let index = batches.iter().position(|batch| batch.parent() == tip)?;
@@ -233,10 +233,10 @@ impl<'a> Evidence<'a> {
     /// Refuses to choose between histories, which exist only after more than 2 faults.
     fn check_finalizations(&self, chain: &BatchChain) -> Result<(), ConflictingHistories> {
         let ids: BTreeSet<_> = chain.batches.iter().map(|batch| batch.id()).collect();
-        let ticks = chain.base.view..=chain.get_tip().view;
+        let ticks = chain.base.tick..=chain.get_tip().tick;
         let is_conflicting = |batch: &BatchId, certificate: &Certificate| {
             matches!(certificate.statement, Statement::Finalize(_))
-                && ticks.contains(&batch.view)
+                && ticks.contains(&batch.tick)
                 && *batch != chain.base
                 && !ids.contains(batch)
         };

@@ -77,7 +77,7 @@ impl<'a> LoggedTicks<'a> {
 
     /// Returns the ticks after `base` up to the last one that a correct replica has signed.
     fn find_signed_ticks(&self, base: BatchId) -> RangeInclusive<u64> {
-        let first_tick = base.view.max(FIRST_TICK - 1).saturating_add(1);
+        let first_tick = base.tick.max(FIRST_TICK - 1).saturating_add(1);
         let mut numbers = self.records.range(first_tick..).map(|(number, _)| *number);
         let last_tick = numbers.rfind(|number| {
             let signers = self.iter_verified(*number).map(|held| held.signer);
@@ -109,7 +109,7 @@ impl<'a> LoggedTicks<'a> {
 
     /// Returns the batches of the ticks after `base` and below `end_tick`.
     fn derive_batches(&self, base: BatchId, end_tick: u64) -> Vec<Arc<Batch>> {
-        if base.view >= FIRST_TICK && !is_period_end(base.view) {
+        if base.tick >= FIRST_TICK && !is_period_end(base.tick) {
             return Vec::new();
         }
         let (mut ledger, mut batches) = (Ledger::new(base, 0, self.has_predecessor), Vec::new());

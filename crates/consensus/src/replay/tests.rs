@@ -63,7 +63,7 @@ impl Log {
         let missing = evidence
             .extend_chain(&mut chain, &[], intact_count)
             .unwrap();
-        let ticks = chain.batches.iter().map(|it| it.id().view - FIRST_TICK);
+        let ticks = chain.batches.iter().map(|it| it.id().tick - FIRST_TICK);
         (ticks.collect(), missing)
     }
 

@@ -40,7 +40,7 @@ impl Executor {
         self.check_failure();
         let state = self.state.take()?;
         self.is_executing = true;
-        let is_checkpoint = is_checkpoint || self.upgrade_tick == Some(batch.id().view);
+        let is_checkpoint = is_checkpoint || self.upgrade_tick == Some(batch.id().tick);
         Some(BatchJob {
             state,
             batch,
@@ -80,7 +80,7 @@ impl Executor {
         self.output.checkpoint_jobs.extend(checkpoint_job);
         self.follow_state();
         // Watches end with this process. The repetitions reach the next release, which so gets new ones.
-        if self.upgrade_tick == Some(executed.batch.view)
+        if self.upgrade_tick == Some(executed.batch.tick)
             && let Some(watcher) = self.state.as_mut().and_then(StateMachine::watcher_mut)
         {
             watcher.outdate_all_trains();

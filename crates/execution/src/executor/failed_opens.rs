@@ -18,7 +18,7 @@ pub(super) struct FailedOpens {
 
 impl FailedOpens {
     pub(super) fn record_batch(&mut self, executed: &ExecutedBatch) {
-        if executed.batch.view.is_multiple_of(PERIOD_TICKS) {
+        if executed.batch.tick.is_multiple_of(PERIOD_TICKS) {
             *self = Self::default();
             return;
         } else if !executed.has_opens {

@@ -75,7 +75,7 @@ impl Executor {
             self.output.events.push(ExecutionEvent::LinkSigned(signed));
         }
         // A certificate with a later answer under the old key would fail an audit.
-        if (self.retirement_tick).is_some_and(|tick| state.last_batch().view >= tick) {
+        if (self.retirement_tick).is_some_and(|tick| state.last_batch().tick >= tick) {
             self.output.is_key_retired = true;
             self.is_reply_enabled = false;
             self.replies.discard_resends();

@@ -301,7 +301,7 @@ impl StateMachine {
             let state = self.state.upgrade_version()?;
             state.authority.apply_recovery(recovery);
             state.monitor.apply_recovery(recovery);
-            state.last_batch.view = 0;
+            state.last_batch.tick = 0;
             state.copy_state()()
         })
     }

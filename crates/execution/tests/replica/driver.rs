@@ -200,7 +200,7 @@ impl Replica {
         inputs.sort_by(Input::compare_for_voting);
         let (parent, inputs) = (self.last_batch, EncodedInputs::encode(&inputs));
         let time_ms = START_TIME_MS + 2 * parent.height;
-        let batch = Batch::new(parent, parent.view + 1, time_ms, Vec::new(), inputs);
+        let batch = Batch::new(parent, parent.tick + 1, time_ms, Vec::new(), inputs);
         let batch = batch.into_version(self.batch_version);
         self.last_batch = batch.id();
         Arc::new(batch)

@@ -80,7 +80,7 @@ impl Gateway {
             parent.height * u64::from(self.is_stepping),
         );
         let batch =
-            Batch::with_aged_height(parent, parent.view + 1, 0, aged_height, vec![], inputs);
+            Batch::with_aged_height(parent, parent.tick + 1, 0, aged_height, vec![], inputs);
         self.replica.last_batch = batch.id();
         self.replica.submit_batch(Arc::new(batch), false);
         self.read_notifications(self.connection)
@@ -512,7 +512,7 @@ fn check_random_history(seed: u64) -> usize {
                 StateMachine::restore(cluster, configuration, &get_tables(), &image).unwrap();
             let repetition = edit_header(request, |header| header.sequence = u32::MAX);
             let (parent, inputs) = (state.last_batch(), EncodedInputs::encode(&[repetition]));
-            let batch = Batch::new(parent, parent.view + 1, 0, Vec::new(), inputs);
+            let batch = Batch::new(parent, parent.tick + 1, 0, Vec::new(), inputs);
             state.execute_batch(&batch).unwrap();
             let (mut stored, repeated) = (gateway.get_reply(train), get_reply(&state, train));
             for held in &mut stored.authority {

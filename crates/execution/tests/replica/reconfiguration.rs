@@ -231,7 +231,7 @@ impl Fixture {
             let parent = self.replica.last_batch;
             let batch = Batch::with_aged_height(
                 parent,
-                parent.view + 1,
+                parent.tick + 1,
                 0,
                 parent.height,
                 Vec::new(),
@@ -541,7 +541,7 @@ fn a_key_counts_from_a_later_tick_and_its_link_needs_the_previous_keys() {
     let ClusterReply::Pending { link } = fixture.confirm_change(&change) else {
         panic!("a key change is pending at first");
     };
-    let first_tick = fixture.replica.last_batch.view + KEY_ACTIVATION_TICKS + 1;
+    let first_tick = fixture.replica.last_batch.tick + KEY_ACTIVATION_TICKS + 1;
     assert_eq!(link.first_tick, first_tick);
     assert_eq!(fixture.get_link_signature(), None);
     let next = fixture.prepare_change(LayoutChange::default(), |_| {});
@@ -551,7 +551,7 @@ fn a_key_counts_from_a_later_tick_and_its_link_needs_the_previous_keys() {
         ClusterReply::Refused(refusal)
     );
 
-    while fixture.replica.last_batch.view + 1 < first_tick {
+    while fixture.replica.last_batch.tick + 1 < first_tick {
         fixture.replica.execute_batch([]);
     }
     assert!(fixture.replica.executor.is_replying());

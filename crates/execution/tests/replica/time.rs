@@ -74,7 +74,7 @@ impl Machine {
         let time_ms = if parent.height % 2 == 0 { 0 } else { u64::MAX };
         let batch = Batch::with_aged_height(
             parent,
-            parent.view + 1,
+            parent.tick + 1,
             time_ms,
             aged_height,
             Vec::new(),

@@ -84,7 +84,7 @@ fn an_upgrade_needs_5_statements_for_its_program_and_configuration_and_changes_n
     };
     let (scheduled, tick) = (
         find_scheduled(&fixture.replica).unwrap(),
-        fixture.replica.last_batch.view,
+        fixture.replica.last_batch.tick,
     );
     assert_eq!(
         (scheduled.last_tick + 1, &scheduled.release),
@@ -113,14 +113,14 @@ fn the_last_batch_notifies_a_train_whose_answer_is_unchanged() {
     replica.send_input(link, &request);
     replica.execute_batch([request]);
     let mut notified_ticks = Vec::new();
-    while replica.last_batch.view < last_tick {
+    while replica.last_batch.tick < last_tick {
         replica.execute_batch([]);
         replica.poll_executor();
         let bytes = replica.read_bytes(link);
         let mut remainder = &bytes[..];
         while let Some(frame) = ReplicaFrame::parse(&mut remainder).unwrap() {
             if let ReplicaFrame::Notification(_) = frame {
-                notified_ticks.push(replica.last_batch.view);
+                notified_ticks.push(replica.last_batch.tick);
             }
         }
     }

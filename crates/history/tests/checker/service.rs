@@ -206,7 +206,7 @@ impl Service {
         self.decision_times_us.truncate(parent.height as usize + 1);
         let batch = Batch::with_aged_height(
             parent,
-            parent.view + 1,
+            parent.tick + 1,
             self.get_clock_ms(),
             self.find_height(self.aging_interval_us),
             Vec::new(),

@@ -333,7 +333,7 @@ impl Configurations {
             amendment: change.amendment.clone(),
             epoch: self.cluster().epoch,
             height: batch.height,
-            first_tick: batch.view.saturating_add(delay_ticks),
+            first_tick: batch.tick.saturating_add(delay_ticks),
         };
         let cluster = link
             .apply_to(self.cluster())
@@ -387,7 +387,7 @@ impl Configurations {
             None => ClusterReply::Published {
                 number: self.number(),
             },
-            Some(link) if link.epoch >= self.cluster().epoch && link.first_tick > batch.view => {
+            Some(link) if link.epoch >= self.cluster().epoch && link.first_tick > batch.tick => {
                 ClusterReply::Pending { link }
             }
             Some(link) => ClusterReply::Current { link },

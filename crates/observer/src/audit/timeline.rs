@@ -86,7 +86,7 @@ impl PauseDetector {
         let peak = *self.peak.get_or_insert(batch);
         let tick_count = match follows_gap {
             true => 0,
-            false => batch.view.saturating_sub(peak.view).min(PERIOD_TICKS),
+            false => batch.tick.saturating_sub(peak.tick).min(PERIOD_TICKS),
         };
         let max_jump_ms = LABEL_TOLERANCE_MS.max(tick_count * MAX_TICK_MS);
         let is_pause = batch.time_ms.abs_diff(peak.time_ms) > max_jump_ms;
@@ -98,10 +98,10 @@ impl PauseDetector {
             self.peak = Some(batch);
             let parent = self.open_batches.back().filter(|_| !follows_gap);
             let first_open_tick =
-                self.get_first_open_tick(parent.map_or(batch.view, |it| it.view + 1));
+                self.get_first_open_tick(parent.map_or(batch.tick, |it| it.tick + 1));
             while (self
                 .open_batches
-                .pop_front_if(|it| it.view < first_open_tick))
+                .pop_front_if(|it| it.tick < first_open_tick))
             .is_some()
             {}
             pause
@@ -126,16 +126,16 @@ impl PauseDetector {
         max_jump_ms: u64,
     ) -> Option<Pause> {
         let is_overdue = |open: &BatchId| {
-            let tick_ms = if open.view < self.get_first_open_tick(peak.view) {
+            let tick_ms = if open.tick < self.get_first_open_tick(peak.tick) {
                 // The batches of an idle cluster are so far apart that an older one is always listed.
                 MAX_TICK_MS
-            } else if peak.view.saturating_sub(open.view) > MAX_OPEN_TICKS {
+            } else if peak.tick.saturating_sub(open.tick) > MAX_OPEN_TICKS {
                 // The open ticks of version 2 exceed the tolerance without a pause.
                 VERSION_2_TICK_MS
             } else {
                 0
             };
-            let tick_count = batch.view.saturating_sub(open.view);
+            let tick_count = batch.tick.saturating_sub(open.tick);
             batch.time_ms - open.time_ms > max_jump_ms.max(tick_count.saturating_mul(tick_ms))
         };
         if !self.open_batches.iter().any(is_overdue) {
@@ -213,7 +213,7 @@ impl AuditLog {
         let mut detector = PauseDetector::default();
         self.visit_batch_ids(first_index, |batch, follows_gap, is_version_2| {
             if is_version_2 {
-                detector.last_version_2_tick = Some(batch.view);
+                detector.last_version_2_tick = Some(batch.tick);
             }
             let label = Label::from(batch);
             if !self.is_before(label, interval) {
@@ -240,8 +240,8 @@ impl AuditLog {
                 last_near = batch;
             }
             read_batch = batch;
-            let tick_count = PERIOD_TICKS.max(2 * detector.count_open_ticks(last_near.view));
-            batch.view <= last_near.view.saturating_add(tick_count)
+            let tick_count = PERIOD_TICKS.max(2 * detector.count_open_ticks(last_near.tick));
+            batch.tick <= last_near.tick.saturating_add(tick_count)
                 || last_batch.is_some_and(|last| !detector.is_decided(last.height))
         })?;
         selection.first_height = first_height.unwrap_or(read_batch.height + 1);

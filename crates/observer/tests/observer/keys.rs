@@ -265,7 +265,7 @@ fn start_replicas_with_new_key(publication_height: Option<u64>) -> Arc<RwLock<Sc
         let signatures = sign_link(chain, links.iter_links().next().unwrap().clone(), 4);
         chain.publication = publication_height.map(|height| (height, signatures));
         let batches = chain.batches.clone();
-        let stamps = batches.iter().map(|it| (it.id().view, it.id().time_ms));
+        let stamps = batches.iter().map(|it| (it.id().tick, it.id().time_ms));
         chain.build_stamped_batches(stamps, |height| {
             batches[height as usize - 1].inputs().decode().unwrap()
         });

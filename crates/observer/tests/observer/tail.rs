@@ -102,7 +102,7 @@ fn record_epoch(chain: &mut Chain, epoch: u32, parent: BatchId) -> BatchId {
 }
 
 fn record_epoch_at(chain: &mut Chain, epoch: u32, parent: BatchId, time_ms: u64) -> BatchId {
-    let image = SnapshotImage::new(BatchId { view: 0, ..parent }, vec![0]);
+    let image = SnapshotImage::new(BatchId { tick: 0, ..parent }, vec![0]);
     let (checkpoint, signatures) = (image.checkpoint, Vec::new());
     chain.config.genesis = checkpoint;
     chain.set_epoch(epoch);
@@ -168,7 +168,7 @@ fn get_genesis_batch(end: &Ancestor) -> BatchId {
     // A batch that the test does not create gets a digest of its own.
     let digest = Digest([end.epoch as u8; 32]);
     BatchId {
-        view: 0,
+        tick: 0,
         height: end.height,
         time_ms: end.time_ms,
         digest: end.digest.unwrap_or(digest),
@@ -510,7 +510,7 @@ fn record_epoch_shape(chain: &mut Chain, shape: &EpochShape) -> tempfile::TempDi
     if shape.coverage == Coverage::Late {
         chain.config.genesis = SnapshotImage::new(genesis, vec![0]).checkpoint;
         chain.set_epoch(shape.last_recorded.epoch);
-        let image = SnapshotImage::new(BatchId { view: 1, ..last }, vec![0]);
+        let image = SnapshotImage::new(BatchId { tick: 1, ..last }, vec![0]);
         chain.start_segment_from(&mut chain.write_log(&[]), &image);
     } else {
         record_epoch_at(chain, shape.last_recorded.epoch, genesis, last.time_ms);

@@ -127,7 +127,7 @@ fn notarization_proves_no_other_statement() {
     let cluster = create_cluster();
     assert!(certificate.iter_votes().all(|vote| vote.is_valid(&cluster)));
     let mut other_ids = [BATCH_ID; 4];
-    other_ids[0].view += 1;
+    other_ids[0].tick += 1;
     other_ids[1].height += 1;
     other_ids[2].time_ms += 1;
     other_ids[3].digest.0[31] ^= 1;

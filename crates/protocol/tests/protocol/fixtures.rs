@@ -7,7 +7,7 @@ use vumara_protocol::{
 };
 
 pub const BATCH_ID: BatchId = BatchId {
-    view: 9,
+    tick: 9,
     height: 7,
     time_ms: 1_000,
     digest: Digest([0xbb; 32]),

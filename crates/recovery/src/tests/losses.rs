@@ -105,7 +105,7 @@ impl Fixture {
                 };
                 Input::new(header, payload)
             });
-            let (tick, inputs) = (parent.view + 10, EncodedInputs::encode(&inputs));
+            let (tick, inputs) = (parent.tick + 10, EncodedInputs::encode(&inputs));
             Arc::new(Batch::new(parent, tick, tick, Vec::new(), inputs))
         };
         let first = create_child(self.get_id(6), InputKind::Open, &tag);
@@ -162,7 +162,7 @@ fn a_published_change_beyond_the_last_batch_is_a_loss() {
 fn a_key_that_only_the_batches_show_verifies_later_certificates() {
     let fixture = Fixture::create();
     let [first, second] = fixture.confirm_change();
-    let tick = second.id().view + KEY_ACTIVATION_TICKS + 1;
+    let tick = second.id().tick + KEY_ACTIVATION_TICKS + 1;
     let last = Arc::new(Batch::new(
         second.id(),
         tick,

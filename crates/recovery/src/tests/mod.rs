@@ -281,7 +281,7 @@ fn one_survivor_yields_its_certified_snapshot_and_every_later_notarized_batch() 
     let survivor = fixture.write_survivor("survivor", &records, &[&snapshot]);
     let report = fixture.assert_closures(&[&survivor], false, &[2, 3, 4, 5]);
     let expected = BatchId {
-        view: 0,
+        tick: 0,
         ..fixture.get_id(5)
     };
     assert_eq!(

@@ -202,7 +202,7 @@ fn a_rejoined_replica_is_intact_only_once_its_final_batches_cover_its_lost_votes
         let fixture = Fixture::create();
         let survivors = fixture.write_reserved_quorum(&[LogRecord::Horizon(HorizonRecord {
             horizon_tick: HORIZON_TICK,
-            floor_tick: fixture.get_id(4).view + offset,
+            floor_tick: fixture.get_id(4).tick + offset,
             ..HorizonRecord::default()
         })]);
         let report = fixture.recover_without_proven_loss(&survivors.each_ref());

@@ -179,7 +179,7 @@ fn adopts_files_from_before_and_after_a_key_replacement() {
         },
         epoch: 0,
         height: 1,
-        first_tick: batches[RUN_LENGTH].id().view,
+        first_tick: batches[RUN_LENGTH].id().tick,
     };
     new_signers[0].signer = Arc::new(new_key);
     let mut chain = Chain::new(cluster.clone());

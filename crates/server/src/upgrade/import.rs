@@ -65,7 +65,7 @@ pub fn import_pending_upgrade(
         encoded_records.push(bytes);
     }
     let encoded_records: Vec<_> = encoded_records.iter().map(Vec::as_slice).collect();
-    directory.create_log(LogOptions::default(), last_batch.view, &encoded_records)?;
+    directory.create_log(LogOptions::default(), last_batch.tick, &encoded_records)?;
     installation.complete_upgrade(&record.certificate)?;
     tracing::info!(
         configuration_number = record.certificate.statement.number,

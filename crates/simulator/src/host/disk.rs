@@ -54,7 +54,7 @@ impl Disk {
         (self.snapshots).extend((record.snapshot.clone()).map(|it| (last_batch.height, it)));
         let start = LogRecord::create_release_start(last_batch, record.is_history_lost);
         let records = record.batches.iter().cloned().map(LogRecord::Batch);
-        self.append_records(records.chain([start]).map(|it| (last_batch.view, it)));
+        self.append_records(records.chain([start]).map(|it| (last_batch.tick, it)));
         self.upgrade.insert(record)
     }
 

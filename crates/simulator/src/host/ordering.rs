@@ -216,7 +216,7 @@ impl Process {
             Action::SaveSnapshot(image) => self.snapshots.work.fetched_image = Some(image),
             Action::Prune(batch) => {
                 world.count_effect(Effect::LogPruning);
-                disk.prune_log(batch.view);
+                disk.prune_log(batch.tick);
                 self.snapshots.work.stable_height = Some(batch.height);
             }
         }

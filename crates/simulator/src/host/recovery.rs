@@ -104,7 +104,7 @@ impl Simulation {
             let chain = evidence.find_chain(&snapshots.keys().copied().collect());
             let mut chain = (chain.map_err(|it| it.to_string())?).ok_or("no batch is reachable")?;
             // A log holds thousands of ticks, and only those after the certified batches have an effect.
-            let tip_tick = Some(chain.get_tip().view);
+            let tip_tick = Some(chain.get_tip().tick);
             let records = disks.iter().flat_map(|disk| disk.iter_records());
             evidence.add_survivor(records.filter(|it| find_tick(it) > tip_tick).cloned());
             let missing = (evidence.extend_chain(&mut chain, &[], survivors.len()))

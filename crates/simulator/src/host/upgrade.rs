@@ -224,7 +224,7 @@ fn draw_false_response(
     match world.random.random_range(0..4) {
         0 | 1 => return None,
         2 => return Some(certificate.clone()),
-        _ => statement.checkpoint.batch.view += 4 * KEY_ACTIVATION_TICKS,
+        _ => statement.checkpoint.batch.tick += 4 * KEY_ACTIVATION_TICKS,
     }
     statement.number += 1;
     let sign = |replica| {

@@ -135,7 +135,7 @@ impl World {
     /// Ends the damage of `replica` once its log is complete for every tick that it may still need.
     fn check_recovery(&mut self, replica: ReplicaId) {
         let signer = &mut self.signing.signers[replica.index()];
-        let (horizon_record, base_tick) = (signer.horizon_record, signer.horizon_record.base.view);
+        let (horizon_record, base_tick) = (signer.horizon_record, signer.horizon_record.base.tick);
         if horizon_record.is_history_lost || base_tick < horizon_record.floor_tick {
             return;
         }
@@ -171,7 +171,7 @@ impl World {
     pub(crate) fn check_sent_message(&mut self, sender: ReplicaId, message: &Message) {
         match message {
             Message::Set(set) => {
-                let is_undecided = set.tick > self.safety.get_final_batch().view;
+                let is_undecided = set.tick > self.safety.get_final_batch().tick;
                 for nonce in set.restart_nonces.iter().filter(|_| is_undecided) {
                     let tick = self.signing.nonce_ticks.entry(*nonce).or_insert(set.tick);
                     *tick = set.tick.min(*tick);

@@ -20,7 +20,7 @@ pub(crate) struct UpgradeOracle {
 
 impl UpgradeOracle {
     pub(crate) fn record_synced_snapshot(&mut self, replica: ReplicaId, checkpoint: Checkpoint) {
-        if (self.confirmed.iter()).any(|upgrade| upgrade.last_tick == checkpoint.batch.view) {
+        if (self.confirmed.iter()).any(|upgrade| upgrade.last_tick == checkpoint.batch.tick) {
             (self.holders.entry(checkpoint.root.0).or_default()).insert(replica);
         }
     }

@@ -257,7 +257,7 @@ impl Scheduler {
         let crash = self.draw_crash(self.faulty.union(added));
         let id = self.simulation.begin_fault(crash);
         let end = self.simulation.now() + MAX_DURATION_US;
-        while self.simulation.get_final_batch().view < first_tick
+        while self.simulation.get_final_batch().tick < first_tick
             && self.simulation.report().violations.is_empty()
         {
             self.advance_time(100 * MILLISECOND);

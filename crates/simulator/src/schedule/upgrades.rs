@@ -128,7 +128,7 @@ impl Scheduler {
         let late_count = self.choose(&[0, 0, 1, 8, WINDOW_TICKS, 3 * WINDOW_TICKS]);
         for (remaining_count, burst_ratio) in [(early_count.max(late_count), 3), (late_count, 2)] {
             self.wait_until("the last tick comes near", |it| {
-                it.get_final_batch().view + remaining_count >= last_tick
+                it.get_final_batch().tick + remaining_count >= last_tick
             });
             self.inject_burst(kinds, burst_ratio);
         }
@@ -138,7 +138,7 @@ impl Scheduler {
         self.advance_until(SECOND, |it| count_upgrades(it) > upgrade_count);
         self.inject_burst(kinds, 2);
         self.wait_until("the next release orders a batch", |it| {
-            it.get_final_batch().view > last_tick
+            it.get_final_batch().tick > last_tick
         });
         self.inject_burst(kinds, 2);
         self.wait_until("the upgrade ends", |it| !it.is_changing());

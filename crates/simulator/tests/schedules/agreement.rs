@@ -311,9 +311,9 @@ fn useless_listings_and_statements_cause_little_traffic() {
 fn certificate_with_repeated_signers_is_refused() {
     let mut cluster = Cluster::start(create_config());
     let batch = cluster.simulation.get_final_batch();
-    let tick = (batch.view + 1_000).next_multiple_of(64);
+    let tick = (batch.tick + 1_000).next_multiple_of(64);
     let statement = Statement::Finalize(BatchId {
-        view: tick,
+        tick,
         height: batch.height + 100,
         ..batch
     });

@@ -62,10 +62,10 @@ fn five_replaced_keys_cannot_finalize_a_batch_at_their_own_ticks() {
         faulty: to_mask(&[Y]),
         ..Config::default()
     });
-    let old_tick = cluster.simulation.get_final_batch().view;
+    let old_tick = cluster.simulation.get_final_batch().tick;
     let old_keys = CORRECT.map(|replica| replace_key(&mut cluster, replica));
     let statement = Statement::Finalize(BatchId {
-        view: old_tick,
+        tick: old_tick,
         height: cluster.simulation.get_final_batch().height + 10,
         ..BatchId::default()
     });

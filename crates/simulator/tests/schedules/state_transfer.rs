@@ -94,7 +94,7 @@ fn state_transfer_compares_checkpoints_and_verifies_chunks() {
 fn uncertified_height_does_not_stall_catch_up() {
     let cluster = catch_up_among_liars(|checkpoint| {
         checkpoint.batch.height += 1_000_000;
-        checkpoint.batch.view += 1_000_000;
+        checkpoint.batch.tick += 1_000_000;
     });
     cluster.finish();
 }
