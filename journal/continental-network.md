@@ -70,3 +70,8 @@ of its open, made a snapshot 21 MB instead of 6 MB, and its thread about 1.7 tim
 ## A handover at a border
 
 200 saturated junctions on four sites, where a round takes 50 ms. A section wholly beyond the border costs nothing. One with parts in two areas costs the round of its attempt.
+
+## Cologne
+
+On a quiet machine, commit `464f67ea` ran 272 trains for 600 s with line speeds, once: 10,717 km and 239 crossings in 3 areas, against 10,779 km in one, on other found routes. Neither had a violation, a collision,
+a deadlock or a wait over 56 ms. Three earlier attempts shared their machine with builds or other benchmarks, and the load generator's lag made them invalid.
