@@ -18,7 +18,7 @@ pub fn probe_device_port(
 ) -> Result<()> {
     let deadline = Instant::now() + timeout;
     let address = config.get_replica(replica).addresses.device;
-    let mut stream = TcpStream::connect_timeout(&address, timeout)?;
+    let mut stream = crate::dial::connect_stream(address, timeout)?;
     stream.write_all(&PING_FRAME)?;
     let (mut buffer, mut has_hello) = (Vec::new(), false);
     loop {

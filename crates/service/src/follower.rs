@@ -102,7 +102,7 @@ impl FollowerClient {
         keys: &ObserverKeys,
         timeout: Duration,
     ) -> io::Result<Self> {
-        let stream = std::net::TcpStream::connect_timeout(&address, timeout)?;
+        let stream = crate::dial::connect_stream(address, timeout)?;
         stream.set_nodelay(true)?;
         stream.set_write_timeout(Some(timeout))?;
         let mut client = Self {

@@ -2,6 +2,7 @@
 
 mod adoption;
 mod device_port;
+mod dial;
 pub mod follower;
 pub mod framing;
 pub mod lifecycle;

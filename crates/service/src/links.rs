@@ -1,7 +1,7 @@
 //! Fetches the chain of configurations from the replicas' device ports. It needs no keys.
 
 use std::io::Write;
-use std::net::{SocketAddr, TcpStream};
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -34,7 +34,7 @@ pub fn fetch_links_from(replica: ReplicaId, config: &mut ClusterConfig) {
 }
 
 fn fetch_from(address: SocketAddr, config: &mut ClusterConfig) -> Result<()> {
-    let mut stream = TcpStream::connect_timeout(&address, RESPONSE_TIMEOUT)?;
+    let mut stream = crate::dial::connect_stream(address, RESPONSE_TIMEOUT)?;
     let mut buffer = Vec::new();
     loop {
         let number = config.number();

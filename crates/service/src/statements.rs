@@ -1,7 +1,7 @@
 //! Fetches the statements of the recovery keys from a replica's device port. It needs no keys.
 
 use std::io::Write;
-use std::net::{SocketAddr, TcpStream};
+use std::net::SocketAddr;
 use std::time::Instant;
 
 use anyhow::Result;
@@ -28,7 +28,7 @@ fn fetch_from(
     state: &mut RecoveryState,
     statements: &mut Vec<SignedStatement>,
 ) -> Result<()> {
-    let mut stream = TcpStream::connect_timeout(&address, RESPONSE_TIMEOUT)?;
+    let mut stream = crate::dial::connect_stream(address, RESPONSE_TIMEOUT)?;
     let (mut buffer, mut assembler) = (Vec::new(), StatementAssembler::default());
     let mut request = RecoveryRequest::new(state);
     loop {

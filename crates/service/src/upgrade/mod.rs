@@ -6,7 +6,7 @@ mod programs;
 
 use std::fs::File;
 use std::io::{BufWriter, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -226,7 +226,7 @@ pub fn report_missing_program(program_digest: Digest) {
 
 /// Returns the unverified report of the replica whose device port is `address`. It needs no keys.
 pub fn fetch_upgrade_report(address: SocketAddr) -> Result<UpgradeReport> {
-    let mut stream = TcpStream::connect_timeout(&address, RESPONSE_TIMEOUT)?;
+    let mut stream = crate::dial::connect_stream(address, RESPONSE_TIMEOUT)?;
     stream.write_all(&UPGRADE_REQUEST_FRAME)?;
     let (mut buffer, deadline) = (Vec::new(), Instant::now() + RESPONSE_TIMEOUT);
     loop {
