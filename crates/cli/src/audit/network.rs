@@ -9,7 +9,9 @@ use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use vumara_config::{ClusterConfig, NetworkListing};
 use vumara_execution::Implementation;
-use vumara_observer::audit::{AuditLog, Event, EventFilter, Interval, ReplaySummary};
+use vumara_observer::audit::{
+    AuditLog, Event, EventFilter, Interval, ReplaySummary, UNCERTAIN_TIME_ADVICE,
+};
 use vumara_observer::format_time;
 
 use super::epochs::{EpochArguments, count_unverified_segments, select_logged_epochs};
@@ -229,15 +231,21 @@ impl AreaLogs {
         let mut coverages = thread::scope(|scope| {
             let (mut queues, mut threads) = (Vec::new(), Vec::new());
             for (index, area) in self.areas.iter().enumerate() {
-                let Some(interval) = self.clip_interval(index, interval) else {
-                    continue;
-                };
+                // Wrong clocks can put batches of any epoch into the interval, so none is skipped.
+                let clipped = self.clip_interval(index, interval);
+                let interval = clipped.unwrap_or(interval);
                 let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_EVENT_COUNT);
                 let replay = move |log: &mut AuditLog| {
                     (filter.train).map_or(Ok(()), |train| check_train(log, train))?;
                     log.export_events(interval, filter, |event| Ok(sender.send(event.clone())?))
                 };
-                threads.push(scope.spawn(move || self.replay_area(area, replay)));
+                threads.push(scope.spawn(move || {
+                    let mut coverage = self.replay_area(area, replay);
+                    if clipped.is_none() {
+                        (coverage.omissions).retain(|it| it.ends_with(UNCERTAIN_TIME_ADVICE));
+                    }
+                    (clipped.is_some() || !coverage.omissions.is_empty()).then_some(coverage)
+                }));
                 queues.push((area.name.as_deref(), receiver.into_iter().peekable()));
             }
             while let Some((_, index)) = (queues.iter_mut().enumerate())
@@ -247,7 +255,7 @@ impl AreaLogs {
                 let (area, events) = &mut queues[index];
                 visit(*area, &events.next().expect("peek() has returned it"))?;
             }
-            anyhow::Ok(Vec::from_iter(threads.into_iter().map(join_replay)))
+            anyhow::Ok(Vec::from_iter(threads.into_iter().filter_map(join_replay)))
         })?;
         if !self.has_selected_epoch && !has_heights(interval) {
             compare_extents(&mut coverages, interval);

@@ -7,6 +7,9 @@ use super::{AuditLog, ReplaySummary};
 use crate::format_time;
 use crate::log::Label;
 
+/// Ends each omission of batches whose times do not tell whether they are within the interval.
+pub const UNCERTAIN_TIME_ADVICE: &str = ", so select those batches by height";
+
 /// The batches that are within both closed ranges.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Interval {
@@ -122,11 +125,11 @@ impl AuditLog {
             let (earliest_ms, latest_ms) = range.get_time_bounds();
             let overlaps = earliest_ms <= interval.to_ms && interval.from_ms < latest_ms;
             if overlaps && (earliest_ms < interval.from_ms || interval.to_ms < latest_ms) {
-                omissions.push(format!("{range}, so select those batches by height"));
+                omissions.push(format!("{range}{UNCERTAIN_TIME_ADVICE}"));
             }
         }
         for pause in selection.pauses.iter().flatten() {
-            omissions.push(format!("{pause}, so select those batches by height"));
+            omissions.push(format!("{pause}{UNCERTAIN_TIME_ADVICE}"));
         }
         omissions.dedup();
         let has_end_batch = match selection.later_height {

@@ -32,7 +32,7 @@ pub use events::{
 pub use feed::{FEED_VERSION, FeedChange, FeedLine};
 pub use follow::FeedStart;
 pub use holder::HolderReport;
-pub use interval::Interval;
+pub use interval::{Interval, UNCERTAIN_TIME_ADVICE};
 pub use tail::LogTail;
 
 use self::successors::Successors;
