@@ -83,6 +83,8 @@ impl CommandDate {
                 | Command::PermitOnSight { .. }
                 | Command::PermitPassage { .. }
                 | Command::BeginRemoval { .. }
+                | Command::MoveSwitch { .. }
+                | Command::ClampSwitch { .. }
                 | Command::RevokeKeys { .. },
             ) => MAX_HEIGHT_AGE_US,
             Ok(_) => return None,

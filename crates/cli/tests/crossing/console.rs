@@ -247,6 +247,19 @@ fn unreachable_area_delays_no_other_and_a_repetition_completes_the_order() {
 }
 
 #[test]
+fn damaged_layout_of_one_area_holds_back_no_stop_in_another() {
+    let network = RunningNetwork::start(&create_line(&AREAS), 1);
+    let layout_file = network.directories[2].0.join("layout.bin");
+    let content = fs::read(&layout_file).unwrap();
+    fs::write(&layout_file, "damaged").unwrap();
+    let middle = Console(&network, 1, 0);
+    let text = middle.run_text("stop B3 B6", 5);
+    assert!(text.contains("area-2/layout.bin: invalid JSON"), "{text}");
+    fs::write(&layout_file, content).unwrap();
+    assert_eq!(middle.count_restrictions(), [0, 1, 0]);
+}
+
+#[test]
 fn removal_stops_the_train_next_door_and_names_who_must_remove_it_there() {
     let network = RunningNetwork::start(&create_line(&AREAS), 1);
     let [west, middle] = [0, 1].map(|area| [0, 1].map(|index| Console(&network, area, index)));

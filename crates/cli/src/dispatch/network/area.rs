@@ -176,6 +176,11 @@ fn open_for_selection(
         }
         anyhow::Ok(session)
     });
+    // An area that cannot be read may have the unmatched blocks, and must not hold back the others' stop.
+    let has_failed = files.known.is_err() || matches!(session, Some(Err(_)));
+    if has_failed && !is_resolved && order.action.is_stop() {
+        matches.fill(true);
+    }
     let is_resolved = order.resolution.submit_matches(&matches);
     let is_concerned = matches.contains(&true);
     match (session, &files.known) {
