@@ -160,10 +160,20 @@ impl Measurement<'_> {
     }
 }
 
-/// Keeps the load on until every change has been made. Returns their effects by occurrence.
+/// Keeps the load on until every change has been made, and every train has had the time to send a
+/// request to a recovered epoch. Returns the changes' effects by occurrence.
 fn finish_changes(area: &mut AreaRun<'_>, interrupt: &Interrupt) -> Result<Vec<(usize, u64)>> {
+    /// An adoption, and over two of the 2 s periods at which a train requests.
+    const MIN_EPOCH_LOAD_US: u64 = 6_000_000;
+    let mut effects = None;
     loop {
-        if let Some(effects) = area.operator.poll_end()? {
+        if effects.is_none() {
+            effects = area.operator.poll_end()?;
+        }
+        let installed_us = (area.cluster.disasters.last()).and_then(|it| it.installed_us);
+        let is_epoch_loaded =
+            installed_us.is_none_or(|it| read_monotonic_us() >= it + MIN_EPOCH_LOAD_US);
+        if let Some(effects) = effects.take_if(|_| is_epoch_loaded) {
             return Ok(effects);
         }
         interrupt.check()?;
