@@ -4,7 +4,9 @@ import contextlib
 
 import pytest
 from local_cluster import TIMEOUT_S
+from test_adoption import recover_cluster
 from test_network import EASTBOUND, Railway
+from test_recovery import STOP_ORDER_ID
 
 import vumara
 from vumara import AreaStatus, commands
@@ -78,3 +80,29 @@ def test_repetition_completes_an_order_that_a_dead_area_missed(railway):
     for expected in (APPLIED, AreaStatus.NOT_CONCERNED):
         assert list_statuses(dispatcher.lift_restriction(1, TIMEOUT_S)) == [expected] * 2
     assert list_statuses(dispatcher.stop_all(3, TIMEOUT_S)) == [APPLIED, APPLIED, NOT_AUTHORIZED]
+
+
+def test_orders_reach_an_area_after_its_recovery(railway):
+    dispatchers = [create_dispatcher(railway, index) for index in (1, 2)]
+    for identifier, dispatcher in enumerate(dispatchers):
+        results = dispatcher.restrict_blocks(
+            identifier, [(0, 0), (1, 0)], commands.StopBlocks, TIMEOUT_S
+        )
+        assert list_statuses(results) == [APPLIED] * 2
+    recover_cluster(railway.areas[0])
+
+    # Both consoles still have their sessions of epoch 0.
+    stop = dispatchers[0].stop_train(2, 0, TIMEOUT_S)
+    assert list_statuses(stop.areas) == [APPLIED, APPLIED, NOT_AUTHORIZED]
+    lift = {0: commands.Lift(STOP_ORDER_ID)}
+    [result] = dispatchers[1].send_commands(lift, TIMEOUT_S).values()
+    assert (result.status, type(result.error)) == (AreaStatus.UNKNOWN, vumara.RecoveredError)
+
+    for dispatcher, expected in zip(
+        dispatchers, [AreaStatus.AWAITING_CONFIRMATION, APPLIED], strict=True
+    ):
+        results = dispatcher.lift_restriction(STOP_ORDER_ID, TIMEOUT_S)
+        assert list_statuses(results) == [expected, AreaStatus.NOT_CONCERNED]
+    # A new process has the network's files of epoch 0.
+    restarted = create_dispatcher(railway, 1)
+    assert list_statuses(restarted.lift_restriction(0, TIMEOUT_S)) == [APPLIED] * 2

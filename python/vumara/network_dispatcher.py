@@ -21,7 +21,7 @@ from .commands import Command, CommandReply, Restriction
 from .config import DeviceKeys
 from .device import Clock
 from .dispatcher import Dispatcher, may_lack_reports
-from .errors import ConfigError, VumaraError
+from .errors import ConfigError, RecoveredError, VumaraError
 from .network import Network
 from .train_location import is_train_confined
 
@@ -137,7 +137,12 @@ class _AreaConsole(Client):
                 yield
 
     def impose(self, restriction_id: int, restriction: Restriction) -> _Steps[AreaResult]:
-        result = yield from self.send_once(commands.Impose(restriction_id, restriction))
+        """An idle console learns of a recovery only by this command, which it then repeats."""
+        command = commands.Impose(restriction_id, restriction)
+        try:
+            result = yield from self.send_once(command)
+        except RecoveredError:
+            result = yield from self.send_once(command)
         if result.reply == commands.Refused(commands.IdentifierInUse()):
             stored = yield from self.send_once(commands.ShowRestriction(restriction_id))
             match stored.reply:
@@ -160,6 +165,7 @@ class NetworkDispatcher:
 
     A call serves all areas at once, so an unreachable one delays only the call's return.
     `timeout_s` applies to each session opening and each reply. Every call can be repeated.
+    An order that a recovery abandons is `UNKNOWN`, but a restriction is imposed in the new epoch.
     """
 
     def __init__(
