@@ -189,8 +189,10 @@ def test_stop_order_follows_a_train_across_the_border_and_through_a_restart(rail
     railway.register_train(0, EASTBOUND[4:6])
     railway.request_path(0, EASTBOUND[4:])
     railway.wait_for_permission(0, EASTBOUND[4:])
+    assert railway.trains[0].get_permitted_distance_m(EASTBOUND[4:6], 150) == 250 + 2 * 400
     railway.execute_command(1, commands.Impose(1, commands.StopTrain(0)))
     railway.wait_for_permission(0, [])
+    assert railway.trains[0].get_permitted_distance_m(EASTBOUND[4:6], 150) == 0
     railway.place_train(0, EASTBOUND[6:7])
     for is_restarted in (False, True):
         train = railway.start_process(0) if is_restarted else railway.trains[0]

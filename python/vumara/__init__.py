@@ -4,6 +4,7 @@ from . import commands, movement
 from .chain import load_cluster
 from .client import Client
 from .config import Cluster, DeviceKeys, load_device_keys, read_layout_digest
+from .controller import Controller
 from .crossing import NetworkBlock
 from .dispatcher import Dispatcher
 from .errors import (
@@ -15,6 +16,7 @@ from .errors import (
     RecoveredError,
     VumaraError,
 )
+from .layout import Topology, load_topology
 from .network import Network, load_network, load_network_keys
 from .network_dispatcher import AreaResult, AreaStatus, NetworkDispatcher, TrainOrderResult
 from .network_train import NetworkTrain
@@ -30,6 +32,7 @@ __all__ = [
     "Cluster",
     "CommandPendingError",
     "ConfigError",
+    "Controller",
     "DeviceKeys",
     "Dispatcher",
     "EncodingError",
@@ -42,6 +45,7 @@ __all__ = [
     "RecoveredError",
     "Sensor",
     "SensorState",
+    "Topology",
     "Train",
     "TrainOrderResult",
     "VumaraError",
@@ -50,6 +54,7 @@ __all__ = [
     "load_device_keys",
     "load_network",
     "load_network_keys",
+    "load_topology",
     "movement",
     "read_layout_digest",
 ]

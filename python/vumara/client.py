@@ -117,7 +117,7 @@ class Client:
 
     @property
     def is_epoch_stored(self) -> bool:
-        """Whether sensors may report: the cluster file or a stored manifest has the epoch."""
+        """Whether reports may be sent: the cluster file or a stored manifest has the epoch."""
         return self._link_writer.stored_epoch == self.cluster.epoch
 
     def describe_connections(self) -> str:
@@ -125,7 +125,7 @@ class Client:
         ready_count = sum(connection.is_ready for connection in self._connections)
         summary = f"{ready_count} replicas connected"
         if not self.is_epoch_stored:
-            summary += f"; sensors wait until the manifest of epoch={self.cluster.epoch} is stored"
+            summary += f"; reports wait until the manifest of epoch={self.cluster.epoch} is stored"
         return summary + "".join(
             f"; replica {connection.replica}: {error}"
             for connection in self._connections
@@ -262,8 +262,8 @@ class Client:
     def _queue_input(
         self, connection: Connection, sent: Input, device: Device, copies: Copies, now_ms: int
     ) -> None:
-        """A report waits for a resend while a restart could return its sensor to another epoch."""
-        if sent.kind is not InputKind.REPORT or self.is_epoch_stored:
+        """A report waits for a resend while a restart could return its device to another epoch."""
+        if sent.kind is InputKind.OPEN or not device.NEEDS_STORED_EPOCH or self.is_epoch_stored:
             connection.queue_input(sent, device.keys, copies, now_ms)
 
     def _resend_lost_inputs(

@@ -55,9 +55,11 @@ class DeviceContext:
 
 
 class Device(ABC):
-    """A sensor, train or dispatcher. It opens its session as soon as it is created."""
+    """A sensor, controller, train or dispatcher. It opens its session as soon as it is created."""
 
     _INPUT_KIND: ClassVar[InputKind]
+    NEEDS_STORED_EPOCH: ClassVar[bool] = False
+    """Whether the device reports only in an epoch that a restart would not leave."""
 
     def __init__(self, context: DeviceContext, keys: DeviceKeys) -> None:
         self.cluster = context.cluster
@@ -281,7 +283,7 @@ class Device(ABC):
     def _repeat_if_notified(self) -> None:  # noqa: B027 - a dispatcher gets no notification
         """Send the newest input again as a new one, if notifications have outdated it."""
 
-    def _handle_session_end(self) -> None:  # noqa: B027 - only a train reacts
+    def _handle_session_end(self) -> None:  # noqa: B027 - a sensor does not react
         """Act on a certified answer by which the session was lost, refused or taken over."""
 
     def _handle_takeover(self) -> None:
@@ -413,6 +415,14 @@ class Device(ABC):
 
     def _list_unanswered(self) -> list[PendingInput]:
         return [*([self.pending] if self.pending else []), *self._probes, *self._superseded]
+
+    def _get_newest_height(self) -> int:
+        """Return the highest height that is known to be final."""
+        return max(self._heights.newest_height, self._notified.height)
+
+    def _may_date_observation(self, observed_ms: int) -> bool:
+        """Return whether a height that is known now may date an observation of `observed_ms`."""
+        return self._clock() < observed_ms + self._heights.observation_lifetime_ms
 
     def _is_awaiting_height(self) -> bool:
         """Return whether the deferred input needs a newer reference height before it is sent."""

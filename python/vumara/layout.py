@@ -1,8 +1,8 @@
-"""Reads from a binary layout file which segments follow each other."""
+"""Reads from a binary layout file which segments follow each other, and their lengths."""
 
 import os
 import struct
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 from .config import LAYOUT_MAGIC, read_layout_file
@@ -30,6 +30,29 @@ class Topology:
     """The block of each link."""
     borders: Mapping[int, Border]
     """By boundary."""
+    lengths_m: tuple[int, ...]
+    """By block."""
+
+    def get_length_m(self, segment: int) -> int:
+        """Return the length of the block of `segment`."""
+        if not 0 <= segment < len(self.entries):
+            raise ConfigError(f"segment={segment} must be from 0 to {len(self.entries) - 1}")
+        return self.lengths_m[self.blocks[segment // 2]]
+
+
+def compute_distance_m(blocks: Sequence[tuple[int, bool]], front_offset_m: float) -> float:
+    """Return the distance from a train's front to the end of its permitted `blocks`, or 0.
+
+    Each block is a length, and whether the train stands on it.
+    """
+    front = max((i for i, (_, is_occupied) in enumerate(blocks) if is_occupied), default=None)
+    if front is None:
+        return 0
+    if not 0 <= front_offset_m <= blocks[front][0]:
+        raise ValueError(
+            f"front_offset_m={front_offset_m} must be from 0 to length_m={blocks[front][0]}"
+        )
+    return sum(length_m for length_m, _ in blocks[front:]) - front_offset_m
 
 
 class _Reader:
@@ -63,16 +86,17 @@ def _parse_topology(reader: _Reader, digest: bytes) -> Topology:
     if version > BORDER_VERSION:
         raise ValueError(f"version={version} must be at most {BORDER_VERSION}")
     reader.read_list(8)  # Boundaries
-    links, blocks = bytearray(), []
+    links, blocks, lengths_m = bytearray(), [], []
     for block in range(reader.read_count()):
         reader.read_list(1)  # Name
-        reader.read_bytes(5)  # Length and platform flag
+        lengths_m.append(reader.read_count())
+        reader.read_bytes(1)  # Platform flag
         pairs = reader.read_list(8)
         links += pairs
         blocks += [block] * (len(pairs) // 8)
     entries = struct.unpack(f"<{len(links) // 4}I", links)
     borders = _parse_borders(reader) if version == BORDER_VERSION else {}
-    return Topology(digest, entries, tuple(blocks), borders)
+    return Topology(digest, entries, tuple(blocks), borders, tuple(lengths_m))
 
 
 def _parse_borders(reader: _Reader) -> dict[int, Border]:

@@ -8,6 +8,8 @@ from .borsh import U8, U16, U32, U64, Record, TrailerU64
 MAX_PATH_LENGTH = 64
 RECALL_HOLDER = 0xFFFF_FFFF
 """The `holder` in a recall. It is no train."""
+CLAMP_HOLDER = 0xFFFF_FFFE
+"""The `holder` of a segment that needs another position of a clamped switch. It is no train."""
 
 
 class Detection(IntEnum):
@@ -57,7 +59,7 @@ Request: TypeAlias = Register | Move | Enter | Claim | Wait
 
 
 class Held(Record):
-    """`holder` holds the block or has a claim on it, or a yield order names the block."""
+    """`holder` holds the block or has a claim on it, or a yield order or clamp applies."""
 
     holder: U32
 

@@ -13,6 +13,7 @@ from .config import DeviceKeys
 from .crossing import NetworkBlock, Planner
 from .device import Clock
 from .errors import ConfigError, EncodingError
+from .layout import compute_distance_m
 from .link_store import find_stop_file
 from .movement import MAX_PATH_LENGTH, TrainReply
 from .network import Area, Network, NetworkSegment
@@ -145,6 +146,23 @@ class NetworkTrain:
         It lacks the blocks behind the front of which a dead area has given no state.
         """
         return self._planner.get_permitted_path(occupied_segments, self._clock())
+
+    def get_permitted_distance_m(
+        self, occupied_segments: Collection[NetworkSegment], front_offset_m: float
+    ) -> float:
+        """Return the distance from the train's front to the end of `get_permitted_path`, or 0.
+
+        The front is `front_offset_m` past the entry of the foremost occupied block.
+        """
+        links = {(area, segment // 2) for area, segment in occupied_segments}
+        blocks = [
+            (
+                self.network.areas[each.area].topology.get_length_m(each.block.segment),
+                (each.area, each.block.segment // 2) in links,
+            )
+            for each in self.get_permitted_path(occupied_segments)
+        ]
+        return compute_distance_m(blocks, front_offset_m)
 
     def replace_keys(self, area: int, keys: DeviceKeys) -> None:
         """Open a session in `area` with `keys`, as `Train.replace_keys` does."""

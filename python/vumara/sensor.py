@@ -33,6 +33,7 @@ class Sensor(Device):
     """Reports the state of one block."""
 
     _INPUT_KIND = InputKind.REPORT
+    NEEDS_STORED_EPOCH = True
 
     def __init__(self, context: DeviceContext, keys: DeviceKeys) -> None:
         super().__init__(context, keys)
@@ -163,10 +164,6 @@ class Sensor(Device):
             for each in (self._observation, self._reported)
         )
 
-    def _get_newest_height(self) -> int:
-        """Return the highest height that is known to be final."""
-        return max(self._heights.newest_height, self._notified.height)
-
     def _repeat_if_notified(self) -> None:
         """Report a `CLEAR` again if that gives it the notified height.
 
@@ -198,9 +195,7 @@ class Sensor(Device):
         return age_ms >= self.cluster.report_interval_ms and not is_awaited
 
     def _is_current(self, observation: _Observation) -> bool:
-        """Return whether a height that is known now may still date `observation`."""
-        end_ms = observation.observed_ms + self._heights.observation_lifetime_ms
-        return self._clock() < end_ms and not observation.is_expired
+        return self._may_date_observation(observation.observed_ms) and not observation.is_expired
 
     def _send_observation(self) -> None:
         observation = self._observation

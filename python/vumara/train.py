@@ -6,7 +6,8 @@ from collections.abc import Collection, Iterable, Sequence
 from .borsh import decode_value, encode_value
 from .config import Cluster, DeviceKeys
 from .device import Device, DeviceContext, PendingInput
-from .errors import EncodingError
+from .errors import ConfigError, EncodingError
+from .layout import Topology, compute_distance_m
 from .movement import Accepted, HeldBlock, Move, Register, Request, TrainReply
 from .notifications import OccupationVotes
 from .permission import Lease, Permission
@@ -160,6 +161,26 @@ class Train(BaseTrain):
         cycle, because the permission lapses.
         """
         return self.permission.get_path(occupied_segments, self._clock())
+
+    def get_permitted_distance_m(
+        self, topology: Topology, occupied_segments: Collection[int], front_offset_m: float
+    ) -> float:
+        """Return the distance from the train's front to the end of `get_permitted_path`, or 0.
+
+        `topology` is the train's layout, from `load_topology`. The front is `front_offset_m` past
+        the entry of the foremost occupied block.
+        """
+        if not topology.digest.startswith(self._layout_tag):
+            raise ConfigError(
+                f"topology has digest={topology.digest.hex()}, but the train's layout begins with"
+                f" {self._layout_tag.hex()}"
+            )
+        links = {segment // 2 for segment in occupied_segments}
+        blocks = [
+            (topology.get_length_m(block.segment), block.segment // 2 in links)
+            for block in self.get_permitted_path(occupied_segments)
+        ]
+        return compute_distance_m(blocks, front_offset_m)
 
     def _convert_registration(self, path: tuple[int, ...]) -> Request:
         return Move(path, 0)
