@@ -18,6 +18,10 @@ pub struct TrainHandle(pub u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct DispatcherHandle(pub u32);
 
+/// A switch controller of one client. Controllers are numbered from 0 in the order of addition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ControllerHandle(pub u32);
+
 /// Any device of one client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum DeviceHandle {
@@ -27,6 +31,8 @@ pub enum DeviceHandle {
     Train(TrainHandle),
     /// A dispatcher.
     Dispatcher(DispatcherHandle),
+    /// The controller of a block's switches.
+    Controller(ControllerHandle),
 }
 
 /// Counts the reports, requests or commands that the application gave one device, from 1.
@@ -71,7 +77,7 @@ pub enum Event {
         /// The replicas that sent them.
         voters: ReplicaMask,
     },
-    /// Three replicas signed an answer to a train or a dispatcher identically.
+    /// Three replicas signed an answer to a train, a dispatcher or a controller identically.
     Answered {
         /// The sender.
         device: DeviceHandle,
@@ -95,6 +101,17 @@ pub enum Event {
     ObservationRequested {
         /// The sensor.
         sensor: SensorHandle,
+    },
+    /// The cluster needs a new report of `controller`. Read its switches, and call
+    /// [`crate::Client::report_switches`] without waiting for the interval.
+    DetectionRequested {
+        /// The controller.
+        controller: ControllerHandle,
+    },
+    /// Call [`crate::Client::take_switch_command`] at once.
+    SwitchCommandReady {
+        /// The controller.
+        controller: ControllerHandle,
     },
     /// The client has verified and adopted the next configuration. [`crate::LinkStore`] stores it.
     Reconfigured(Box<vumara_change::SignedLink>),

@@ -1,4 +1,4 @@
-//! Train, sensor and dispatcher clients, and the output voter. `docs/clients.md` is the manual.
+//! Train, sensor, switch controller and dispatcher clients, and the output voter. `docs/clients.md` is the manual.
 //!
 //! [`Client`] holds all logic and does no I/O. [`Transport`] connects it to sockets.
 //! [`TrainClient`], [`SensorClient`] and [`DispatcherClient`] combine the two into blocking calls.
@@ -10,6 +10,7 @@ mod client;
 mod command_date;
 mod connections;
 mod console;
+mod controller;
 mod device_table;
 mod endpoint;
 mod event;
@@ -23,6 +24,7 @@ mod resends;
 mod sensor;
 mod session;
 mod signed_device;
+mod signed_session;
 mod stated_layout;
 mod timing;
 mod transport;
@@ -35,7 +37,9 @@ pub use client::{Client, UsageError};
 pub use command_date::MAX_WAIT_US as MAX_COMMAND_WAIT_US;
 pub use console::ConsoleError;
 pub use endpoint::{Action, ConnectionError, ConnectionId, Endpoint, GroupId, Micros};
-pub use event::{DeviceHandle, DispatcherHandle, Event, SensorHandle, Ticket, TrainHandle};
+pub use event::{
+    ControllerHandle, DeviceHandle, DispatcherHandle, Event, SensorHandle, Ticket, TrainHandle,
+};
 pub use link_store::LinkStore;
 pub use monitor::ReplicaStatus;
 pub use network::{

@@ -1,37 +1,23 @@
-//! One train or dispatcher: a device whose answers are signed.
+//! One train or dispatcher.
 
 use vumara_authority::{Command, CommandReply, Encoding, Request, SegmentId, TrainReply};
 use vumara_protocol::frame::AnswerFrame;
-use vumara_protocol::{
-    Answer, AnswerProof, DeviceKeys, Digest, InputKind, MAX_MERKLE_PATH_LENGTH, Outcome,
-    REQUEST_TRAILER_FLAG, ReplicaId,
-};
+use vumara_protocol::{Answer, DeviceKeys, InputKind, Outcome, REQUEST_TRAILER_FLAG, ReplicaId};
 
 use crate::command_date::CommandDate;
-use crate::monitor::AnsweredBatch;
 use crate::permission::Permission;
 use crate::rate_limit::RateLimit;
-use crate::session::{Intent, Outbox, Session, SessionStatus};
+use crate::session::{Intent, Outbox, SessionStatus};
+use crate::signed_session::{Certification, SettledAnswer, SignedSession};
 use crate::timing::REPETITION_INTERVAL_US;
-use crate::voter::{AnswerTally, OccupationVote, SignatureChecker};
+use crate::voter::{OccupationVote, SignatureChecker};
 use crate::{ConnectionError, DeviceHandle, Event, GroupId, Micros, Ticket};
-
-/// An upper bound on the bytes of an answer frame besides the decision.
-const ANSWER_OVERHEAD_BYTES: usize = 160 + 32 * MAX_MERKLE_PATH_LENGTH;
-
-/// The last certified answer to a request or command, against which late answers are compared.
-#[derive(Default)]
-struct CertifiedAnswer {
-    input_digest: Digest,
-    batch: AnsweredBatch,
-    encoding: Vec<u8>,
-}
 
 /// How far a train's repetitions may be ahead of their rate: 3 intervals, so 4 repetitions.
 const REPETITION_BURST_US: Micros = 3 * REPETITION_INTERVAL_US;
 
 pub(crate) struct SignedDevice {
-    pub(crate) session: Session<AnswerTally>,
+    pub(crate) session: SignedSession,
     /// Stays empty for a dispatcher.
     pub(crate) permission: Permission,
     /// A network client sends its requests.
@@ -43,7 +29,6 @@ pub(crate) struct SignedDevice {
     command_date: Option<CommandDate>,
     /// The date of every later command, instead of that of its call.
     pub(crate) fixed_date: Option<CommandDate>,
-    certified: CertifiedAnswer,
     /// The `Move` that repeats `last_ticket`, while that may be repeated.
     repeatable_payload: Option<Vec<u8>>,
     /// The last ticket that was repeated.
@@ -53,15 +38,18 @@ pub(crate) struct SignedDevice {
 
 impl SignedDevice {
     pub(crate) fn new(handle: DeviceHandle, group: GroupId, keys: DeviceKeys) -> Self {
+        let max_decision_bytes = match handle {
+            DeviceHandle::Train(_) => TrainReply::MAX_BYTE_COUNT,
+            _ => CommandReply::MAX_BYTE_COUNT,
+        };
         Self {
-            session: Session::new(handle, group, keys),
+            session: SignedSession::new(handle, group, keys, max_decision_bytes),
             permission: Permission::default(),
             is_in_network: false,
             last_ticket: Ticket::default(),
             deferred_payload: None,
             command_date: None,
             fixed_date: None,
-            certified: CertifiedAnswer::default(),
             repeatable_payload: None,
             repeated_ticket: Ticket::default(),
             repetition_limit: RateLimit::default(),
@@ -70,7 +58,7 @@ impl SignedDevice {
 
     /// Keeps only the keys, the connections and the count of tickets.
     pub(crate) fn discard_state(&mut self) {
-        let Session { handle, group, .. } = self.session;
+        let (handle, group) = (self.session.handle, self.session.group);
         *self = Self {
             last_ticket: self.last_ticket,
             ..Self::new(handle, group, DeviceKeys::clone(&self.session.keys))
@@ -81,18 +69,6 @@ impl SignedDevice {
         matches!(self.session.handle, DeviceHandle::Train(_))
     }
 
-    fn get_max_decision_bytes(&self) -> usize {
-        if self.is_train() {
-            TrainReply::MAX_BYTE_COUNT
-        } else {
-            CommandReply::MAX_BYTE_COUNT
-        }
-    }
-
-    pub(crate) fn get_max_frame_bytes(&self) -> usize {
-        ANSWER_OVERHEAD_BYTES + self.get_max_decision_bytes()
-    }
-
     /// Returns whether a request or command has no certified answer yet.
     pub(crate) fn is_busy(&self) -> bool {
         self.deferred_payload.is_some()
@@ -101,13 +77,6 @@ impl SignedDevice {
                 .outstanding
                 .iter()
                 .any(|entry| entry.ticket != Ticket::OPEN)
-    }
-
-    /// Returns whether an answer to the input with `input_digest` would be counted.
-    pub(crate) fn is_awaiting(&self, input_digest: &Digest) -> bool {
-        let tallies = self.session.outstanding.iter().map(|entry| &entry.tally);
-        let mut tallies = tallies.chain(self.session.probes.iter().map(|probe| &probe.tally));
-        tallies.any(|tally| tally.input_digest == *input_digest)
     }
 
     /// Sends `request`, whose encoding is `payload`.
@@ -141,11 +110,7 @@ impl SignedDevice {
         else {
             return;
         };
-        let is_due = self.session.outstanding.is_empty()
-            && self.session.get_notified_height() >= self.certified.batch.0.max(1)
-            && self.session.has_free_sequence()
-            && now < self.permission.get_request_deadline();
-        if !is_due {
+        if !self.session.is_repetition_due() || now >= self.permission.get_request_deadline() {
             return;
         }
         if !(self.repetition_limit).try_spend(now, REPETITION_INTERVAL_US, REPETITION_BURST_US) {
@@ -171,11 +136,12 @@ impl SignedDevice {
         vote: OccupationVote,
         outbox: &mut Outbox,
     ) {
+        let certified_height = self.session.get_certified_height();
         let tally = self.session.notifications.get_or_insert_default();
         if !tally.add_occupation(vote) {
             tally.add_vote(vote.replica, vote.height, true);
             self.repeat_notified_request(now, outbox);
-        } else if tally.is_occupied_after(vote.segment, self.certified.batch.0) {
+        } else if tally.is_occupied_after(vote.segment, certified_height) {
             self.apply_occupation(vote.segment, outbox);
         }
     }
@@ -185,8 +151,9 @@ impl SignedDevice {
         let Some(tally) = &self.session.notifications else {
             return;
         };
-        let segments = (tally.iter_stated_segments())
-            .filter(|&segment| tally.is_occupied_after(segment, self.certified.batch.0));
+        let segments = (tally.iter_stated_segments()).filter(|&segment| {
+            tally.is_occupied_after(segment, self.session.get_certified_height())
+        });
         for segment in Vec::from_iter(segments) {
             self.apply_occupation(segment, outbox);
         }
@@ -245,7 +212,6 @@ impl SignedDevice {
     /// sent again in it. Any other command is abandoned, since it may have executed.
     pub(crate) fn begin_epoch(&mut self, now: Micros, outbox: &mut Outbox) {
         self.permission.revoke();
-        self.certified = CertifiedAnswer::default();
         self.fixed_date = self.fixed_date.map(CommandDate::discard_height);
         self.defer_newest_input();
         if !self.is_train() {
@@ -315,55 +281,6 @@ impl SignedDevice {
         }
     }
 
-    fn decode_vote(
-        &self,
-        replica: ReplicaId,
-        frame: &AnswerFrame<'_>,
-    ) -> Result<(Answer, AnswerProof), ConnectionError> {
-        let (answer, proof) = frame.decode()?;
-        if proof.replica != replica || answer.decision.len() > self.get_max_decision_bytes() {
-            return Err(ConnectionError::UnexpectedFrame);
-        }
-        Ok((answer, proof))
-    }
-
-    fn handle_probe_answer(
-        &mut self,
-        now: Micros,
-        replica: ReplicaId,
-        frame: &AnswerFrame<'_>,
-        checker: &mut SignatureChecker,
-        outbox: &mut Outbox,
-    ) -> Result<(), ConnectionError> {
-        let Some(index) = (self.session.probes.iter())
-            .position(|probe| probe.tally.input_digest == frame.input_digest)
-        else {
-            return Ok(());
-        };
-        let vote = self.decode_vote(replica, frame)?;
-        let tally = &mut self.session.probes[index].tally;
-        if let Some((certificate, _)) = tally.add_vote(now, vote, true, checker) {
-            let Answer {
-                outcome,
-                session,
-                height,
-                ..
-            } = certificate.answer;
-            if !self.session.is_confirmed_by(outcome, session) {
-                self.permission.revoke();
-            }
-            let answer = (outcome, session, height);
-            if let Some(abandoned) = self.session.settle_probe(now, index, answer, outbox) {
-                let payload = abandoned.input.payload().to_vec();
-                self.defer_unanswered_input(Some((abandoned.ticket, payload)));
-            }
-            if self.get_date_check_time().is_some() {
-                self.send_deferred(now, outbox);
-            }
-        }
-        Ok(())
-    }
-
     pub(crate) fn handle_answer(
         &mut self,
         now: Micros,
@@ -372,57 +289,52 @@ impl SignedDevice {
         checker: &mut SignatureChecker,
         outbox: &mut Outbox,
     ) -> Result<(), ConnectionError> {
-        let Some(index) = (self.session.outstanding.iter())
-            .position(|entry| entry.tally.input_digest == frame.input_digest)
-        else {
-            let CertifiedAnswer {
-                input_digest,
-                batch,
-                encoding,
-            } = &self.certified;
-            if *input_digest == frame.input_digest {
-                let is_matching = frame.has_answer(encoding);
-                let monitor = &mut outbox.connections.monitor;
-                monitor.record_late_vote(replica, is_matching, *batch, &mut outbox.events);
+        match (self.session).count_vote(now, replica, frame, checker, outbox)? {
+            None => {}
+            Some(Certification::FencedOpen) => self.permission.revoke(),
+            Some(Certification::Probe {
+                is_confirmed,
+                abandoned,
+            }) => {
+                if !is_confirmed {
+                    self.permission.revoke();
+                }
+                if let Some(abandoned) = abandoned {
+                    let payload = abandoned.input.payload().to_vec();
+                    self.defer_unanswered_input(Some((abandoned.ticket, payload)));
+                }
+                if self.get_date_check_time().is_some() {
+                    self.send_deferred(now, outbox);
+                }
             }
-            return self.handle_probe_answer(now, replica, frame, checker, outbox);
-        };
-        let (answer, proof) = self.decode_vote(replica, frame)?;
-        let tally = &mut self.session.outstanding[index].tally;
-        let Some((certificate, verdict)) =
-            tally.add_vote(now, (answer, proof), self.session.is_resent, checker)
-        else {
-            return Ok(());
-        };
+            Some(Certification::Answer(settled)) => {
+                self.update_permission(&settled);
+                self.session.publish_answer(now, settled, outbox);
+                self.apply_later_occupations(outbox);
+                if self.deferred_payload.is_some() {
+                    self.send_deferred(now, outbox);
+                }
+                self.repeat_notified_request(now, outbox);
+            }
+        }
+        Ok(())
+    }
 
+    fn update_permission(&mut self, settled: &SettledAnswer) {
+        let is_superseded = settled.is_superseded;
         let Answer {
-            outcome, session, ..
-        } = certificate.answer;
-        if self.session.discard_fenced_answer(index, outcome, session) {
-            self.permission.revoke();
-            return Ok(());
-        }
-        let settled = self.session.settle_input(now, index);
-        let is_superseded = !self.session.outstanding.is_empty();
-        let answer = &certificate.answer;
-        let batch = (answer.height, answer.batch_time_ms);
-        if settled.ticket != Ticket::OPEN {
-            self.certified.input_digest = answer.input_digest;
-            self.certified.batch = batch;
-            self.certified.encoding.clear();
-            borsh::to_writer(&mut self.certified.encoding, answer)
-                .expect("writing to a Vec cannot fail");
-        }
-        outbox
-            .heights
-            .record_answer(now, settled.first_sent_us, answer.height);
+            outcome,
+            session,
+            ref decision,
+            ..
+        } = settled.certificate.answer;
         if matches!(outcome, Outcome::KeysRevoked | Outcome::LayoutMismatch) {
             self.permission = Permission::default();
         } else if self.session.detect_takeover(outcome, session) {
             self.permission.revoke();
         }
         if self.is_train()
-            && let Ok(reply) = TrainReply::decode(&answer.decision)
+            && let Ok(reply) = TrainReply::decode(decision)
         {
             // The train relies again on the blocks that a refused request omitted, so a repetition
             // must not release them.
@@ -440,25 +352,5 @@ impl SignedDevice {
                 _ => self.permission.adopt_description(reply),
             }
         }
-        outbox.events.push_back(Event::Answered {
-            device: self.session.handle,
-            ticket: settled.ticket,
-            certificate: Box::new(certificate),
-            is_superseded,
-        });
-        self.apply_later_occupations(outbox);
-        let monitor = &mut outbox.connections.monitor;
-        monitor.record_votes(
-            verdict.matching,
-            verdict.outvoted,
-            batch,
-            &mut outbox.events,
-        );
-        self.session.apply_outcome(now, outcome, session, outbox);
-        if self.deferred_payload.is_some() {
-            self.send_deferred(now, outbox);
-        }
-        self.repeat_notified_request(now, outbox);
-        Ok(())
     }
 }

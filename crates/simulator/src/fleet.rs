@@ -520,7 +520,11 @@ impl Fleet {
                     }
                     continue;
                 }
-                Event::ReplicaCurrent { .. } | Event::Reconfigured(_) | Event::Recovered { .. } => {
+                Event::ReplicaCurrent { .. }
+                | Event::Reconfigured(_)
+                | Event::Recovered { .. }
+                | Event::DetectionRequested { .. }
+                | Event::SwitchCommandReady { .. } => {
                     continue;
                 }
             };

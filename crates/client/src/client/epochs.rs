@@ -21,7 +21,7 @@ impl Client {
         &self.statements
     }
 
-    /// Returns whether the sensors may report: the client's epoch is that of its cluster file, or its
+    /// Returns whether sensors and controllers may report: the client's epoch is that of its cluster file, or its
     /// manifest is stored. Otherwise a restart could return them to the previous epoch.
     pub fn is_epoch_stored(&self) -> bool {
         self.outbox.connections.is_epoch_stored()
@@ -152,6 +152,9 @@ impl Client {
         }
         for sensor in &mut self.sensors {
             sensor.begin_epoch(now, outbox);
+        }
+        for controller in &mut self.controllers {
+            controller.begin_epoch(now, outbox);
         }
     }
 }

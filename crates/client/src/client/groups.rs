@@ -106,8 +106,8 @@ impl Client {
         let group = frame.decode()?;
         let mut is_awaited = false;
         for answer in &group.answers {
-            let device = self.find_signed_device(answer.device)?;
-            is_awaited |= device.is_some_and(|device| device.is_awaiting(&answer.input_digest));
+            let session = self.find_signed_session(answer.device)?;
+            is_awaited |= session.is_some_and(|session| session.is_awaiting(&answer.input_digest));
         }
         // A late answer is only compared, so its path is not worth the hashes.
         let paths = match is_awaited {

@@ -18,6 +18,7 @@ use vumara_protocol::{
 
 use crate::command_date::CommandDate;
 use crate::connections::Connections;
+use crate::controller::Controller;
 use crate::device_table::DeviceTable;
 use crate::heights::CertifiedHeights;
 use crate::sensor::{self, Sensor};
@@ -59,6 +60,9 @@ macro_rules! with_session {
             DeviceHandle::Dispatcher(handle) => {
                 $client.dispatchers[handle.0 as usize].session.$($member)+
             }
+            DeviceHandle::Controller(handle) => {
+                $client.controllers[handle.0 as usize].session.$($member)+
+            }
         }
     };
 }
@@ -66,6 +70,7 @@ macro_rules! with_session {
 // Declared after the macro, which it uses.
 mod areas;
 mod chain;
+mod controllers;
 mod epochs;
 mod groups;
 mod keys;
@@ -96,6 +101,7 @@ mod traffic;
 ///   session.
 /// - When the client's first session in a key generation is not the device's first, an earlier
 ///   `Clear` makes the block `Unknown`, since another process may have reported a later `Occupied`.
+/// - A controller reports only what it has observed since its session opened.
 /// - A shorter `permission_lifetime_ms` applies at once, and a longer one only to later requests.
 /// - A device's first input to a replica whose key was replaced, or to any after a recovery, takes
 ///   one more round trip.
@@ -111,6 +117,7 @@ pub struct Client {
     sensors: Vec<Sensor>,
     trains: Vec<SignedDevice>,
     dispatchers: Vec<SignedDevice>,
+    controllers: Vec<Controller>,
     handles: DeviceTable,
     group_members: Vec<Vec<DeviceHandle>>,
     checker: SignatureChecker,
@@ -142,6 +149,7 @@ impl Client {
             sensors: Vec::new(),
             trains: Vec::new(),
             dispatchers: Vec::new(),
+            controllers: Vec::new(),
             handles: DeviceTable::default(),
             group_members: Vec::new(),
             outbox: Outbox {
@@ -240,7 +248,7 @@ impl Client {
         let device = SignedDevice::new(handle, group, keys);
         self.outbox
             .connections
-            .reserve_device(group, device.get_max_frame_bytes());
+            .reserve_device(group, device.session.get_max_frame_bytes());
         Ok(device)
     }
 
@@ -254,10 +262,11 @@ impl Client {
         match (handle, self.cluster.roster.classify_device(device)) {
             (Handle::Sensor(_), Some(Class::Sensor(_)))
             | (Handle::Train(_), Some(Class::Train(_)))
-            | (Handle::Dispatcher(_), Some(Class::Dispatcher(_))) => {}
+            | (Handle::Dispatcher(_) | Handle::Controller(_), Some(Class::Dispatcher(_))) => {}
             (Handle::Sensor(_), _) => return Err(UsageError::WrongClass(device, "sensor")),
             (Handle::Train(_), _) => return Err(UsageError::WrongClass(device, "train")),
             (Handle::Dispatcher(_), _) => return Err(UsageError::WrongClass(device, "dispatcher")),
+            (Handle::Controller(_), _) => return Err(UsageError::WrongClass(device, "controller")),
         }
         if self.has_device(device) {
             return Err(UsageError::DuplicateDevice(device));
@@ -305,6 +314,9 @@ impl Client {
             }
             DeviceHandle::Dispatcher(dispatcher) => {
                 self.dispatchers[dispatcher.0 as usize].replace_keys(now, keys, &mut self.outbox)
+            }
+            DeviceHandle::Controller(controller) => {
+                self.controllers[controller.0 as usize].replace_keys(now, keys, &mut self.outbox)
             }
         }
         Ok(())

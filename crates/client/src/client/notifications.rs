@@ -2,7 +2,7 @@
 //!
 //! A train repeats only while no request is unanswered, 4 times at once and then 10 times a second.
 //! A sensor repeats a `Clear` that it observed in the last eighth of `report_max_age_ms`, one
-//! repetition at a time.
+//! repetition at a time, and a controller does so with any report.
 
 use vumara_authority::SegmentId;
 use vumara_protocol::DeviceId;
@@ -42,6 +42,7 @@ impl Client {
             DeviceHandle::Sensor(sensor) => self.sensors[sensor.0 as usize].is_deferred,
             DeviceHandle::Train(train) => self.trains[train.0 as usize].is_busy(),
             DeviceHandle::Dispatcher(it) => self.dispatchers[it.0 as usize].is_busy(),
+            DeviceHandle::Controller(_) => true,
         };
         if has_waiting_input {
             let (replica, outbox) = (connection.replica, &mut self.outbox);
@@ -78,6 +79,10 @@ impl Client {
                 }
                 DeviceHandle::Train(train) => {
                     self.trains[train.0 as usize].repeat_notified_request(now, outbox)
+                }
+                DeviceHandle::Controller(controller) => {
+                    outbox.heights.record_notification(now, height);
+                    self.controllers[controller.0 as usize].repeat_notified_report(now, outbox);
                 }
                 DeviceHandle::Dispatcher(_) => {}
             }

@@ -9,7 +9,7 @@ use super::Client;
 use crate::resends::Priority;
 use crate::sensor::ReceivedAcknowledgement;
 use crate::session::Outbox;
-use crate::signed_device::SignedDevice;
+use crate::signed_session::SignedSession;
 use crate::timing::SWEEP_INTERVAL_US;
 use crate::{Action, ConnectionError, ConnectionId, DeviceHandle, Endpoint, Micros, SessionStatus};
 
@@ -25,14 +25,16 @@ impl Client {
         }
     }
 
-    /// Returns `Ok(None)` for a train or a dispatcher that is not in this client.
-    pub(super) fn find_signed_device(
+    /// Returns `Ok(None)` for a train, dispatcher or controller that is not in this client.
+    pub(super) fn find_signed_session(
         &self,
         device: DeviceId,
-    ) -> Result<Option<&SignedDevice>, ConnectionError> {
+    ) -> Result<Option<&SignedSession>, ConnectionError> {
+        use DeviceHandle::{Controller, Dispatcher, Train};
         match self.find_device(device) {
-            Some(DeviceHandle::Train(it)) => Ok(Some(&self.trains[it.0 as usize])),
-            Some(DeviceHandle::Dispatcher(it)) => Ok(Some(&self.dispatchers[it.0 as usize])),
+            Some(Train(it)) => Ok(Some(&self.trains[it.0 as usize].session)),
+            Some(Dispatcher(it)) => Ok(Some(&self.dispatchers[it.0 as usize].session)),
+            Some(Controller(it)) => Ok(Some(&self.controllers[it.0 as usize].session)),
             _ => match self.cluster.roster.classify_device(device) {
                 Some(DeviceClass::Train(_) | DeviceClass::Dispatcher(_)) => Ok(None),
                 _ => Err(ConnectionError::UnexpectedFrame),
@@ -46,19 +48,18 @@ impl Client {
         connection: ConnectionId,
         frame: &AnswerFrame<'_>,
     ) -> Result<(), ConnectionError> {
-        let handle = (self.find_signed_device(frame.device)?).map(|device| device.session.handle);
-        let device = match handle {
-            Some(DeviceHandle::Train(handle)) => &mut self.trains[handle.0 as usize],
-            Some(DeviceHandle::Dispatcher(handle)) => &mut self.dispatchers[handle.0 as usize],
+        let handle = (self.find_signed_session(frame.device)?).map(|session| session.handle);
+        let (replica, checker, outbox) = (connection.replica, &mut self.checker, &mut self.outbox);
+        match handle {
+            Some(DeviceHandle::Train(it)) => {
+                self.trains[it.0 as usize].handle_answer(now, replica, frame, checker, outbox)?
+            }
+            Some(DeviceHandle::Dispatcher(it)) => self.dispatchers[it.0 as usize]
+                .handle_answer(now, replica, frame, checker, outbox)?,
+            Some(DeviceHandle::Controller(it)) => self.controllers[it.0 as usize]
+                .handle_answer(now, replica, frame, checker, outbox)?,
             _ => return Ok(()),
-        };
-        device.handle_answer(
-            now,
-            connection.replica,
-            frame,
-            &mut self.checker,
-            &mut self.outbox,
-        )?;
+        }
         let mut result = Ok(());
         for signer in std::mem::take(&mut self.checker.invalid_signers).iter() {
             let (connections, error) = (

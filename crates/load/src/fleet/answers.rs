@@ -67,6 +67,7 @@ impl Fleet {
                     DeviceHandle::Sensor(handle) => &self.sensors[handle.0 as usize].pending,
                     DeviceHandle::Train(handle) => &self.trains[handle.0 as usize].pending,
                     DeviceHandle::Dispatcher(handle) => &self.pending_commands[handle.0 as usize],
+                    DeviceHandle::Controller(_) => return,
                 };
                 let scheduled_us = pending.get_scheduled_time(ticket);
                 if scheduled_us.is_none() && self.reports.measured_us.contains(&now) {
@@ -141,7 +142,10 @@ impl Fleet {
             }
             Event::BlockOccupied { train, segment } => self.apply_occupation(now, train, segment),
             Event::ObservationRequested { sensor } => _ = self.send_report(now, sensor, now),
-            Event::ReplicaCurrent { .. } | Event::Reconfigured(_) => {}
+            Event::ReplicaCurrent { .. }
+            | Event::Reconfigured(_)
+            | Event::DetectionRequested { .. }
+            | Event::SwitchCommandReady { .. } => {}
             Event::Recovered { epoch } => self.handle_recovery(now, area, epoch),
         }
     }

@@ -162,7 +162,7 @@ impl AreaClients {
                     .expect("the device is the same");
                 }
             }
-            DeviceHandle::Dispatcher(_) => {}
+            DeviceHandle::Dispatcher(_) | DeviceHandle::Controller(_) => {}
         }
     }
 
