@@ -18,6 +18,7 @@ from .permissions import check_permissions
 from .reader import History, read_history
 from .serials import SerialChecker
 from .steps import StepBounds
+from .switches import SwitchChecker
 from .trains import TrainChecker
 
 DEFAULT_DEADLINE_US = 1_000_000
@@ -68,16 +69,21 @@ def check_order(
     steps = StepBounds(order, outages)
     SerialChecker(order, steps, effects, report).check_commands()
     holdings, detections = Holdings(order, steps, effects, report), DetectionClaims()
+    reports = SensorReports(order, steps)
+    switches = SwitchChecker(holdings, reports, detections, report)
     for device, own_operations in groupby(operations, lambda operation: operation.device):
         device_class, index = header.classify_device(device)
         if device_class == DeviceClass.TRAIN:
-            checker = TrainChecker(index, effects, holdings, detections, report)
+            checker = TrainChecker(index, effects, holdings, switches, detections, report)
             checker.check_operations(own_operations)
     holdings.check_exclusion()
     holdings.check_passages()
     holdings.check_recalls()
     holdings.check_obstacles(detections)
-    reports = SensorReports(order, steps)
+    for operation in operations:
+        if operation.kind == Kind.REQUEST and operation.device in header.controller_blocks:
+            switches.add_input(header.controller_blocks[operation.device], operation)
+    switches.check_blocks()
     check_freshness(reports, detections, report)
     check_grant_order(holdings, reports, report)
 

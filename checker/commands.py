@@ -14,7 +14,7 @@ from .order import Order
 
 TWO_DISPATCHER_COMMANDS = {
     "PermitOnSight", "PermitPassage", "BeginRemoval", "CompleteRemoval", "ReinstateTrain",
-    "RevokeKeys",
+    "RevokeKeys", "MoveSwitch", "ClampSwitch",
 }  # fmt: skip
 # Commands from this tag on make changes or only read. The header has the changes that they made.
 FIRST_CLUSTER_TAG = b"\x80"
@@ -88,14 +88,19 @@ def check_lowest_value(
         report.add_violation("justification", f"{operation.describe()}: {message}")
 
 
+def create_recovery_operation(recovery: Recovery) -> Operation:
+    """Returns an operation at the end of the last kept batch."""
+    position = ((recovery.last_kept_height + 1) << RANK_BITS) - 1
+    return Operation(
+        RECOVERY_DEVICE, 0, Kind.COMMAND, 0, 0, 0, b"", b"", position, position, 0, INFINITY, 0
+    )
+
+
 def list_recovery_commands(
     order: Order, recovery: Recovery, recorded: list[Command]
 ) -> list[Command]:
     """Returns the commands that would have had the effects of rule 28."""
-    position = ((recovery.last_kept_height + 1) << RANK_BITS) - 1
-    operation = Operation(
-        RECOVERY_DEVICE, 0, Kind.COMMAND, 0, 0, 0, b"", b"", position, position, 0, INFINITY, 0
-    )
+    operation = create_recovery_operation(recovery)
     effects: list[Variant] = [("Impose", recovery.stop_order, ("StopAll",))]
     if recovery.may_have_lost_answers:
         trains = {it.command[1] for it in recorded if it.command[0].startswith("Permit")}
@@ -104,7 +109,7 @@ def list_recovery_commands(
     commands = [Command(operation, each, ("Applied",)) for each in effects]
     if recovery.unrecorded_lift_us is not None:
         index = np.searchsorted(order.decided_by_us, recovery.unrecorded_lift_us) - 1
-        earliest = max(int(order.heights[index]) + 1 << RANK_BITS, position + 1)
+        earliest = max(int(order.heights[index]) + 1 << RANK_BITS, operation.earliest + 1)
         lift = operation._replace(decision=None, earliest=earliest)
         later = (it for it in order.history.header.recoveries if it.epoch > recovery.epoch)
         latest = min((it.last_kept_height << RANK_BITS for it in later), default=INFINITY)
@@ -227,13 +232,23 @@ class CommandEffects:
             for permit in self.find_effective_commands("PermitOnSight", train)
         )
 
+    def has_clamp(self, block: int, position: int) -> bool:
+        """Returns whether a switch of `block` may ever have been clamped before `position`."""
+        commands = self.find_effective_commands("ClampSwitch", block)
+        return any(
+            it.command[3] is not None and it.operation.earliest < position for it in commands
+        )
+
     def collect_revocations(self) -> dict[int, list[Operation]]:
         """Returns, by device, the commands that may have revoked its keys."""
         revocations = defaultdict(list)
         for each in self.commands:
             if each.command[0] == "RevokeKeys" and each.may_have_effect:
                 class_name, index = each.command[1]
-                device = self.header.get_device(DeviceClass[class_name.upper()], index)
+                if class_name != "Controller":
+                    device = self.header.get_device(DeviceClass[class_name.upper()], index)
+                elif (device := self.header.controllers.get(index, -1)) < 0:
+                    continue
                 revocations[device].append(each.operation)
         return dict(revocations)
 
@@ -295,9 +310,10 @@ class CommandEffects:
     def check_confirmation(self, command: Command, rotations: dict[int, list[Rotation]]) -> None:
         """Checks that another dispatcher had sent an equal command, where two are needed."""
         operation, (name, target, *_) = command.operation, command.command
+        others = self.header.guests | self.header.configurations[0].controller_blocks.keys()
         is_foreign_lift = (
             name == "Lift"
-            and self.header.initial_counts[DeviceClass.DISPATCHER] - len(self.header.guests) > 1
+            and self.header.initial_counts[DeviceClass.DISPATCHER] - len(others) > 1
             and all(
                 lifetime.origin.operation.device != operation.device
                 for lifetime in self.restrictions.get(target, ())
@@ -316,8 +332,16 @@ class CommandEffects:
                 for each in rotations.get(proposal.device, ())
             )
 
+        # A clamp that takes effect deletes the proposals for its switch.
+        clamp_positions = (
+            each.operation.earliest
+            for each in self.find_effective_commands("ClampSwitch", target)
+            if each.reply and each.command[:3] == command.command[:3]
+        )
+        deleted_until = max((it for it in clamp_positions if it < operation.earliest), default=0)
         if not any(
             other.command == command.command
+            and other.operation.latest > deleted_until
             and other.operation.device != operation.device
             and other.operation.earliest < operation.earliest
             and (other.reply is None or other.reply[0] == "AwaitingConfirmation")

@@ -131,8 +131,18 @@ TRAIN_REPLY = define_structure(OUTCOME, BOOL, OPTIONAL_ID, define_list(decode_he
 RESTRICTION = define_variants(
     Closure=[IDS], StopBlocks=[IDS], StopTrain=[U32], StopAll=[], SpeedLimit=[IDS, U16]
 )
-DEVICE = define_variants(Sensor=[U32], Train=[U32], Dispatcher=[U32])
+DEVICE = define_variants(Sensor=[U32], Train=[U32], Dispatcher=[U32], Controller=[U32])
 SERIAL = define_structure(U32, U64)
+SWITCH_DETECTIONS = define_list(define_variants(Position=[U16], Undetected=[], Trailed=[]))
+SWITCH_POSITIONS = define_list(define_structure(U16, U16))
+SWITCH_COMMAND = define_structure(SERIAL, SWITCH_POSITIONS)
+# It begins with the height that dates the detections.
+SWITCH_REPORT = define_structure(U64, SWITCH_DETECTIONS, define_option(SERIAL))
+SWITCH_REPLY = define_variants(Idle=[], Execute=[SWITCH_COMMAND], Deferred=[], Mismatch=[])
+SWITCH_RECORD = define_structure(
+    U32, define_option(define_structure(U64, SWITCH_DETECTIONS)), define_option(SWITCH_COMMAND),
+    SWITCH_POSITIONS,
+)  # fmt: skip
 COMMAND: Decoder = define_variants(
     Impose=[U32, RESTRICTION], Lift=[U32], PermitOnSight=[U32, IDS], WithdrawOnSight=[U32],
     BeginRemoval=[U32], CompleteRemoval=[U32], ReinstateTrain=[U32], RevokeKeys=[DEVICE],
@@ -141,7 +151,8 @@ COMMAND: Decoder = define_variants(
     ImposeWithReason=[U32, RESTRICTION, TEXT], ListReasons=[U32], ListTrains=[U32],
     ListPassages=[U32], ListProposals=[U32], WithSerial=[SERIAL, decode_wrapped_command],
     ListRestrictionDetails=[U32], ShowTrainDetails=[U32], Yield=[U32, U32, OPTIONAL_ID],
-    WithdrawYield=[U32],
+    WithdrawYield=[U32], MoveSwitch=[U32, U16, U16], ClampSwitch=[U32, U16, define_option(U16)],
+    ShowSwitches=[U32],
 )  # fmt: skip
 COMMAND_REFUSAL = define_variants(
     UnknownTrain=[], UnknownDevice=[], EmptyBlockList=[], TooManyBlocks=[], UnsortedBlocks=[],
@@ -149,7 +160,8 @@ COMMAND_REFUSAL = define_variants(
     UnknownRestriction=[], TrainRemoved=[], NotRegistered=[], BlockNotUnknown=[U32], NoRemoval=[],
     RemovalTooEarly=[U64], TooManyProposals=[], SpeedTooHigh=[], UnknownClosure=[], InvalidGiver=[],
     BlockNotHeld=[U32], HandoverPending=[U32, U32], TextTooLong=[], UnprintableText=[],
-    NameInUse=[U32], InvalidLeader=[], NotAuthorized=[],
+    NameInUse=[U32], InvalidLeader=[], NotAuthorized=[], NoSwitchControl=[], UnknownSwitch=[],
+    SwitchClamped=[], BlockHeld=[U32],
 )  # fmt: skip
 RESTRICTION_KIND = define_variants(
     Closure=[], StopBlocks=[], StopTrain=[U32], StopAll=[], SpeedLimit=[U16]
@@ -169,6 +181,7 @@ COMMAND_REPLY = define_variants(
     PartlyImposed=[SUMMARY, IDS],
     RestrictionDetails=[define_list(define_structure(SUMMARY, SERIAL, TEXT)), OPTIONAL_ID],
     TrainDetails=[TRAIN_RECORD, U64, define_option(SERIAL), define_option(YIELD_ORDER), IDS, U32],
+    Switches=[SWITCH_RECORD, BOOL],
 )  # fmt: skip
 
 

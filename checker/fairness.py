@@ -16,7 +16,7 @@ def is_certainly_available(
     effects, position, detections = holdings.effects, operation.earliest, DetectionClaims()
     lifetimes = effects.list_stops(ticket.train, [*ticket.held_blocks, *ticket.entries])
     for block in ticket.entries:
-        if holdings.may_have_holder(block, position):
+        if holdings.may_have_holder(block, position) or effects.has_clamp(block, position):
             return False
         lifetimes += effects.closures.get(block, ())
         lifetimes += holdings.yield_orders.find_orders(ticket.train, block, position)

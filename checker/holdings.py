@@ -10,7 +10,7 @@ import numpy as np
 from .commands import CommandEffects, check_lowest_value
 from .encoding import CLEAR, OCCUPIED, UNKNOWN, Variant
 from .freshness import DetectionClaims
-from .model import INFINITY, RANK_BITS, Holding, Operation, Report
+from .model import CLAMP_HOLDER, INFINITY, RANK_BITS, Holding, Operation, Report
 from .order import Order
 from .passages import Passages, apply_exemptions
 from .paths import Path
@@ -48,6 +48,8 @@ class Holdings:
         # By block, one for each open at which a train may have held it.
         self.withholdings: dict[int, list[Withholding]] = defaultdict(list)
         self.claims: list[ObstacleClaim] = []
+        # A move, a segment, and whether the answer says that a clamp is against it.
+        self.clamp_claims: list[tuple[Operation, int, bool]] = []
         self.passages = Passages(effects, report)
         self.yield_orders = YieldOrders(effects)
         self.tickets = Tickets(order, steps, effects)
@@ -111,7 +113,8 @@ class Holdings:
             block = self.effects.header.segment_blocks[segment]
             train = self.effects.header.get_index(operation.device)
             orders = self.yield_orders.find_orders(train, block, position) if is_move else []
-            if obstacle and name == "Held":
+            is_clamped = is_move and not is_queued and obstacle == ("Held", CLAMP_HOLDER)
+            if obstacle and name == "Held" and not is_clamped:
                 holder = obstacle[1]
                 if not is_queued and self.may_be_rival(operation, segment, holder):
                     continue
@@ -126,6 +129,12 @@ class Holdings:
                         continue
                     # Only a block without an obstacle is queued.
                     name = None
+            if is_clamped or (
+                is_move
+                and name not in ("Held", "Closed")
+                and self.effects.has_clamp(block, position)
+            ):
+                self.clamp_claims.append((operation, segment, is_clamped))
             if orders and name not in ("Held", "Closed"):
                 check_lowest_value(orders, None, "yield order", operation, self.report)
             holdings = self.certain.get(block, [])

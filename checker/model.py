@@ -12,6 +12,8 @@ from numpy.typing import NDArray
 
 Integers = NDArray[np.int64]
 Mask = NDArray[np.bool_]
+# Pairs of a switch and its position, by ascending switch.
+Positions = tuple[tuple[int, int], ...]
 Promise = Literal[
     "certificate",
     "order",
@@ -31,6 +33,8 @@ INFINITY = 1 << 62
 MAX_LISTED_VIOLATION_COUNT = 20
 # The most by which the logical time of the rules can outrun real time.
 MAX_LOGICAL_LEAD_MS = 2000
+CLAMP_SPEED_KMH = 20
+CLAMP_HOLDER = 2**32 - 2
 
 
 class HistoryError(Exception):
@@ -87,6 +91,9 @@ class Configuration(NamedTuple):
     entering_segments: frozenset[int]
     # By segment.
     line_speeds_kmh: dict[int, int]
+    controls_switches: bool
+    # The block of each controller, by its index among the dispatchers.
+    controller_blocks: dict[int, int]
 
 
 class KeySet(NamedTuple):
@@ -126,6 +133,10 @@ class Header:
     guests: frozenset[int]
     segment_blocks: dict[int, int] = field(default_factory=dict)
     segment_boundaries: dict[int, tuple[int, int]] = field(default_factory=dict)
+    # By block with switches, the number of positions of each.
+    position_counts: dict[int, tuple[int, ...]] = field(default_factory=dict)
+    # By segment, the positions that it needs, if any.
+    switch_positions: dict[int, Positions] = field(default_factory=dict)
     # By block, the last height at which it exists.
     retired_heights: dict[int, int] = field(default_factory=dict)
 
@@ -134,6 +145,14 @@ class Header:
         self.final_counts = self.configurations[-1].device_counts
         self.initial_device_count = sum(self.initial_counts)
         self.change_heights = [each.applied_height for each in self.configurations[1:]]
+        self.has_switch_control = self.configurations[-1].controls_switches
+        # By device.
+        self.controller_blocks = {
+            self.get_device(DeviceClass.DISPATCHER, index): block
+            for each in self.configurations
+            for index, block in each.controller_blocks.items()
+        }
+        self.controllers = {block: device for device, block in self.controller_blocks.items()}
 
     def get_configuration(self, height: int) -> Configuration:
         """Returns the one under which the batch at `height` executes."""
@@ -171,6 +190,9 @@ class Header:
         block_count = self.get_configuration(height).device_counts[DeviceClass.SENSOR]
         return block < block_count and height <= self.retired_heights.get(block, height)
 
+    def is_controlled(self, block: int, height: int) -> bool:
+        return block in self.position_counts and self.get_configuration(height).controls_switches
+
     def has_segment(self, segment: int, height: int) -> bool:
         block = self.segment_blocks.get(segment)
         return block is not None and self.has_block(block, height)
@@ -201,20 +223,22 @@ class Header:
         return np.where(added_indexes < 0, devices, self.initial_counts[0] + added_indexes)
 
     def compute_rank(self, device: int, kind: int, height: int) -> int:
-        """Returns the position in a batch of an input from a train or a dispatcher."""
+        """Returns the position in a batch of an input that no sensor sent."""
         if kind == Kind.OPEN:
             return 0
+        if device in self.controller_blocks:
+            return 1
         if kind == Kind.COMMAND:
-            return 1 + self.get_index(device)
+            return 2 + self.get_index(device)
         offset = height * 2654435761 % 2**64
         # A train that a later change adds cannot have executed anything at `height`.
         train_count = self.get_configuration(height).device_counts[DeviceClass.TRAIN] or 1
-        first_rank = 1 + self.final_counts[DeviceClass.DISPATCHER]
+        first_rank = 2 + self.final_counts[DeviceClass.DISPATCHER]
         return first_rank + (self.get_index(device) - offset) % train_count
 
 
 class Operation(NamedTuple):
-    """An input of a train or a dispatcher that was executed, or may have been."""
+    """An input of a train, a controller or a dispatcher that was executed, or may have been."""
 
     device: int
     generation: int
@@ -234,6 +258,8 @@ class Operation(NamedTuple):
     # The header's field. For a command, the stated seconds from its call to the certification of
     # `reference_height`.
     value: int
+    # It was not sent after this real time.
+    sent_by_us: int = INFINITY
 
     def describe(self) -> str:
         return (

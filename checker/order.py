@@ -45,7 +45,7 @@ class Order:
         return describe_input(self.history.inputs, row)
 
     def iterate_operations(self) -> Iterator[Operation]:
-        """Yields the inputs of trains and dispatchers, by device and version."""
+        """Yields the inputs of trains, controllers and dispatchers, by device and version."""
         history, inputs = self.history, self.history.inputs
         is_possible = self.earliest_height <= self.latest_height
         rows = np.flatnonzero((inputs.payload_index >= 0) & is_possible)
@@ -59,11 +59,12 @@ class Order:
             np.append(self.decided_by_us, INFINITY)[
                 np.searchsorted(self.heights, self.latest_height[rows])
             ],
+            inputs.sent_us[rows] + history.clock_uncertainty_us[inputs.stream[rows]],
         ]  # fmt: skip
         compute_rank = history.header.compute_rank
         for row in zip(*(column.tolist() for column in columns), strict=True):
             device, generation, kind, session, sequence, reference_height, value = row[:7]
-            payload_index, decision_index, earliest, latest, sent_from_us, decided_by_us = row[7:]
+            payload_index, decision_index, earliest, latest, sent_from_us, decided_by_us = row[7:-1]
             yield Operation(
                 device,
                 generation,
@@ -78,6 +79,7 @@ class Order:
                 sent_from_us,
                 decided_by_us,
                 value,
+                row[-1],
             )
 
 

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from .commands import Command, CommandEffects, Lifetime, build_lifetime, check_lowest_value
 from .encoding import OCCUPIED, UNKNOWN, Variant
-from .model import INFINITY, RANK_BITS, Holding, Kind, Operation, Report
+from .model import CLAMP_SPEED_KMH, INFINITY, RANK_BITS, Holding, Kind, Operation, Report
 
 PERMIT_CEILING_KMH = 40
 
@@ -125,9 +125,11 @@ class Passages:
         line_speeds_kmh = effects.header.get_configuration(
             operation.earliest >> RANK_BITS
         ).line_speeds_kmh
-        is_line_speed = speed_limit_kmh == line_speeds_kmh.get(segment)
+        needs_no_origin = speed_limit_kmh == line_speeds_kmh.get(segment) or (
+            speed_limit_kmh == CLAMP_SPEED_KMH and effects.has_clamp(block, position)
+        )
         check_lowest_value(
-            limits, speed_limit_kmh, "speed_limit_kmh", operation, self.report, is_line_speed
+            limits, speed_limit_kmh, "speed_limit_kmh", operation, self.report, needs_no_origin
         )
         subject = f"train={train} {operation.describe()}: block={block}"
         permits = permits if detection == UNKNOWN else []

@@ -151,25 +151,34 @@ def read_parameters(fields: dict[str, int]) -> Parameters:
     return Parameters(*(int(fields[name]) for name in Parameters._fields))
 
 
-def read_entering_segments(fields: dict[str, Any]) -> frozenset[int]:
-    return frozenset(fields.get("entering_segments", ()))
+def read_track_fields(
+    fields: dict[str, Any],
+) -> tuple[frozenset[int], dict[int, int], bool, dict[int, int]]:
+    """Returns the last fields of a `Configuration`, from the header or a change."""
+    return (
+        frozenset(fields.get("entering_segments", ())),
+        dict(fields.get("line_speeds", ())),
+        fields.get("controls_switches", False),
+        dict(fields.get("controllers", ())),
+    )
 
 
 def read_configurations(line: dict[str, Any]) -> list[Configuration]:
     changes = line.get("changes", [])
     roster = line["initial_roster" if changes else "roster"]
     counts = [roster[f"{each.name.lower()}_count"] for each in DeviceClass]
-    parameters, entering = read_parameters(line["parameters"]), read_entering_segments(line)
-    speeds = dict(line.get("line_speeds", ()))
-    configurations = [Configuration(0, line["epoch"], counts, parameters, [], entering, speeds)]
+    parameters = read_parameters(line["parameters"])
+    configurations = [
+        Configuration(0, line["epoch"], counts, parameters, [], *read_track_fields(line))
+    ]
     for change in changes:
         amendment, epoch = change["amendment"], max(change["epoch"], line["epoch"])
-        parameters = read_parameters(amendment["parameters"])
+        counts, parameters = amendment["device_counts"], read_parameters(amendment["parameters"])
         pairs = [(each["retired_blocks"], each["added_blocks"]) for each in change["replacements"]]
-        counts, entering = amendment["device_counts"], read_entering_segments(change)
-        speeds = dict(change.get("line_speeds", ()))
         configurations.append(
-            Configuration(change["height"], epoch, counts, parameters, pairs, entering, speeds)
+            Configuration(
+                change["height"], epoch, counts, parameters, pairs, *read_track_fields(change)
+            )
         )
     return configurations
 
@@ -228,7 +237,11 @@ def read_header(file: BinaryIO, has_unregistered_trains: bool, has_operators: bo
         block = orjson.loads(file.readline())
         if "retired_height" in block:
             header.retired_heights[block["id"]] = block["retired_height"]
+        if counts := block.get("switch_position_counts"):
+            header.position_counts[block["id"]] = tuple(counts)
         for segment in block["segments"]:
+            if pairs := segment.get("switch_positions"):
+                header.switch_positions[segment["id"]] = tuple(sorted(map(tuple, pairs)))
             header.segment_blocks[segment["id"]] = block["id"]
             header.segment_boundaries[segment["id"]] = (segment["entry"], segment["exit"])
     return header
@@ -309,7 +322,7 @@ def read_history(
         byte_ranges = list(split_lines(file, path.stat().st_size))
     whole = Chunk()
     input_columns, answer_columns = [], []
-    small_header = replace(header, segment_blocks={}, segment_boundaries={})
+    small_header = replace(header, segment_blocks={}, segment_boundaries={}, switch_positions={})
     with ProcessPoolExecutor(min(process_count, len(byte_ranges) or 1)) as executor:
         for chunk in executor.map(partial(parse_chunk, path, small_header), byte_ranges):
             stream_count = len(whole.streams)

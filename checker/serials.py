@@ -49,7 +49,9 @@ class SerialChecker:
         self.creations: dict[ObjectKey, list[Creation]] = defaultdict(list)
         # The buckets in which a creation may count as a reuse, and whether it certainly does.
         self.used_buckets: dict[ObjectKey, bool] = {}
-        self.next_numbers = range(INFINITY if effects.header.has_operators else 1)
+        # The commands of switches take numbers too.
+        has_gaps = effects.header.has_operators or effects.header.has_switch_control
+        self.next_numbers = range(INFINITY if has_gaps else 1)
 
     def add_violation(self, promise: Promise, command: Command, message: str) -> None:
         self.report.add_violation(promise, f"{command.operation.describe()}: {message}")

@@ -9,6 +9,7 @@ from .freshness import UNCONFIRMED, DetectionClaims
 from .holdings import Holdings, ObstacleClaim
 from .model import INFINITY, RANK_BITS, Holding, Kind, Operation, Promise, Report
 from .paths import QUEUEING_REQUESTS, Path, judge_request, list_results, starts_at_border
+from .switches import SwitchChecker
 from .tickets import Ticket
 
 # The refusals of a registration that depend on a block's state, as obstacles.
@@ -26,6 +27,7 @@ class TrainChecker:
         train: int,
         effects: CommandEffects,
         holdings: Holdings,
+        switches: SwitchChecker,
         detections: DetectionClaims,
         report: Report,
     ) -> None:
@@ -33,6 +35,7 @@ class TrainChecker:
         self.header = effects.header
         self.effects = effects
         self.holdings = holdings
+        self.switches = switches
         self.detections = detections
         self.report = report
         self.stops = effects.list_stops(train)
@@ -96,6 +99,7 @@ class TrainChecker:
         """Allows for each CompleteRemoval that may fall between the last reply and `until`."""
         for completion in self.completions:
             if completion.latest > self.last_position and completion.earliest < until:
+                self.switches.record_paths(completion, self.candidates | {()}, (), False)
                 self.candidates.add(())
                 self.removed_from = min(self.removed_from, completion.earliest)
 
@@ -135,6 +139,8 @@ class TrainChecker:
             if not isinstance(retained_count, int):
                 continue
             results = list_results(request, retained_count)
+            for result in (results[0], results[-1]):
+                self.switches.record_paths(operation, {held}, result, request[0] == "Register")
             self.candidates.update(results)
             self.release_blocks(self.certain, self.collect_blocks(results[0]), operation.earliest)
             for block in self.collect_blocks(results[-1]):
@@ -156,6 +162,8 @@ class TrainChecker:
         else:
             self.check_acceptance(operation, outcome, path)
             self.check_permission_lapses(operation)
+            is_registration = decode_request(operation.payload)[0] == "Register"
+            self.switches.record_paths(operation, self.candidates, path, is_registration)
         removals = self.effects.removals.get(self.train, ())
         check_lowest_value(removals, is_removed or None, "is_removed", operation, self.report)
         check_lowest_value(self.stops, stop_order, "stop_order", operation, self.report)
@@ -191,16 +199,21 @@ class TrainChecker:
         self, operation: Operation, authority: Iterable[Variant], unconfirmed_mask: int
     ) -> None:
         effects, report = self.effects, self.report
-        line_speeds_kmh = self.header.get_configuration(
-            operation.earliest >> RANK_BITS
-        ).line_speeds_kmh
+        position = operation.earliest
+        line_speeds_kmh = self.header.get_configuration(position >> RANK_BITS).line_speeds_kmh
         for index, held_block in enumerate(authority):
             segment, detection, speed_limit_kmh, is_stopped, is_on_sight = held_block
             block = self.header.segment_blocks[segment]
-            if unconfirmed_mask >> index & 1:
+            is_controlled = self.header.is_controlled(block, position >> RANK_BITS)
+            is_unconfirmed = bool(unconfirmed_mask >> index & 1)
+            allowed = 1 << detection if detection <= UNKNOWN else 0
+            if is_unconfirmed:
                 allowed = (detection == UNKNOWN) << UNCONFIRMED
-            else:
-                allowed = 1 << detection if detection <= UNKNOWN else 0
+            # Rule 33 also shows a clear block as unconfirmed, which only a trailer states.
+            has_trailer = operation.value == TRAILER_FLAG
+            if is_controlled and detection == UNKNOWN and (is_unconfirmed or not has_trailer):
+                is_unconfirmed = True
+                allowed |= (not is_on_sight) << CLEAR
             self.detections.add_claim(operation, block, allowed)
             line_speed_kmh = line_speeds_kmh.get(segment)
             if line_speed_kmh and (speed_limit_kmh is None or speed_limit_kmh > line_speed_kmh):
@@ -210,9 +223,13 @@ class TrainChecker:
                 self.holdings.passages.deferred_blocks.append((operation, block, held_block))
             elif is_on_sight or speed_limit_kmh is not None or block in effects.speed_limits:
                 self.holdings.passages.check_held_block(operation, block, held_block)
-            if is_stopped or block in effects.stopped_blocks:
-                stops = effects.stopped_blocks.get(block, ())
-                check_lowest_value(stops, is_stopped or None, "is_stopped", operation, report)
+            stops = effects.stopped_blocks.get(block, ())
+            if is_stopped or stops:
+                claimed = is_stopped or None
+                check_lowest_value(stops, claimed, "is_stopped", operation, report, is_controlled)
+            if is_controlled:
+                may_have_stop = any(position in each.possible for each in stops)
+                self.switches.add_held_block(operation, held_block, is_unconfirmed, may_have_stop)
 
     def report_wrong_path(self, operation: Operation, outcome: Variant, path: Path) -> None:
         self.add_violation(
