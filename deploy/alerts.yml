@@ -232,6 +232,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} sensors have no recent report, so their blocks cannot be granted."
+      - alert: VumaraSwitchesFailed
+        expr: max by (cluster) (vumara_observer_failed_switches{job="vumara-observer"}) > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} switches have failed, so trains cannot pass them. The control room lists them."
       - alert: VumaraDevicesUnserved
         expr: >-
           max by (cluster) (vumara_observer_active_sensors{job="vumara-observer"})

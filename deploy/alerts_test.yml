@@ -155,6 +155,16 @@ tests:
           - {labels: '{alertname="VumaraNoDeviceServed", cluster="a"}', value: 1}
           - {labels: '{alertname="VumaraSensorsSilent", cluster="a"}', value: 1}
           - {labels: '{alertname="VumaraDevicesUnserved", cluster="a"}', value: 1}
+  - name: a switch that stays failed, unlike one whose detection returns
+    interval: 15s
+    input_series:
+      - {series: 'vumara_observer_failed_switches{job="vumara-observer", cluster="a", instance="o"}', values: 0x20 2x20}
+      - {series: 'vumara_observer_failed_switches{job="vumara-observer", cluster="b", instance="p"}', values: 0x34 1x1 0x3}
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (ALERTS{alertstate="firing", alertname="VumaraSwitchesFailed"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="VumaraSwitchesFailed", cluster="a"}', value: 1}
   - name: trains that are no longer served
     interval: 15s
     input_series:

@@ -8,7 +8,7 @@ import { drawLegendSample } from "./painter.js";
 import { describeMargin, updateBadge, updateCluster, updateRailway } from "./panels.js";
 import { Search } from "./search.js";
 import { SELECTION_PANELS, showAbsentSelection, showEmptySelection, showUnavailableSelection } from "./selection.js";
-import { BAND_STYLES, BORDER_STYLE, DEAD_STYLE, TRACK_STYLES, TRAIN_STYLES } from "./styles.js";
+import { BAND_STYLES, BORDER_STYLE, DEAD_STYLE, SWITCH_STYLES, TRACK_STYLES, TRAIN_STYLES, UNSET_STYLE } from "./styles.js";
 import { Describer, createElement, formatDuration, formatTime } from "./text.js";
 
 const POLL_INTERVAL_MS = 500;
@@ -27,6 +27,7 @@ let search = null;
 /** The last response of `/api/state` that is on the screen, and both clocks when it was requested. */
 let shown = null;
 let hasPollFailed = false;
+let hasSwitchLegend = false;
 /** `{ kind, index, isPending, isFollowed }`. While it is pending, the map has yet to move to it. */
 let selection = null;
 /** Until this time the lists do not change, so that a click keeps its target. */
@@ -133,7 +134,12 @@ async function pollObserver() {
     if (railway && railway.train_names_hash !== shown?.state.railway?.train_names_hash) {
       search.setTrainNames(await (await fetchResponse("train-names")).json());
     }
-    if (railway) map.setState(await (await fetchResponse("map")).arrayBuffer(), state.areas);
+    if (railway) {
+      const fetchBytes = async (path) => (await fetchResponse(path)).arrayBuffer();
+      map.setState(...await Promise.all([fetchBytes("map"), railway.has_link_flags ? fetchBytes("link-flags") : []]), state.areas);
+      if (railway.has_link_flags && !hasSwitchLegend) drawLegend("Switch", [UNSET_STYLE, ...SWITCH_STYLES]);
+      hasSwitchLegend ||= railway.has_link_flags;
+    }
     if (performance.now() >= clickDeadlineMs) {
       if (state.areas) updateAreas(describer, state);
       else updateCluster(state);

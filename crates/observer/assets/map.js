@@ -60,6 +60,8 @@ export class TrackMap {
     this.isLinkRetired = Uint8Array.from(this.linkBlocks, (block) => blockNames[block] === null);
     this.linkAreas = this.linkBlocks.map((block) => layout.areas.findLastIndex((area) => area.first_block <= block));
     this.trains = new Uint32Array(0);
+    /** The response of `/api/link-flags`. It is empty if no switch has a known state. */
+    this.linkFlags = new Uint8Array(0);
     /** The clipped screen coordinates of the straight parts of the visible links, in their order. */
     this.lines = new Float32Array(4 * lineCount);
     /** The link of each of `lines`. */
@@ -75,8 +77,9 @@ export class TrackMap {
     this.#listenForInput();
   }
 
-  /** Takes the response of `/api/map`, and the `areas` of `/api/state`. */
-  setState(bytes, areas = []) {
+  /** Takes the responses of `/api/map` and `/api/link-flags`, and the `areas` of `/api/state`. */
+  setState(bytes, linkBytes, areas = []) {
+    this.linkFlags = new Uint8Array(linkBytes);
     this.areaStatuses = areas.map(({ status }) => status);
     const trainByteCount = bytes.byteLength - this.blockFlags.length;
     this.trains = new Uint32Array(bytes, 0, trainByteCount / 4);

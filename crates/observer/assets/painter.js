@@ -3,7 +3,7 @@
 import { Labeller } from "./labels.js";
 import { LineIndex, describeLine, locatePoint, offsetPoint } from "./lines.js";
 import { Regions, drawBorderMark } from "./regions.js";
-import { ALARM_STYLE, BACKGROUND, BAND_STYLES, BORDER_STYLE, FONT, RESTRICTED, SELECTION_COLOR, TEXT_COLOR, TRACK_STYLES, TRAIN_STYLES } from "./styles.js";
+import { ALARM_STYLE, BACKGROUND, BAND_STYLES, BORDER_STYLE, FONT, RESTRICTED, SELECTION_COLOR, SWITCH_STYLES, TEXT_COLOR, TRACK_STYLES, TRAIN_STYLES, UNSET_STYLE } from "./styles.js";
 
 /** With more visible links than this, stroking paths misses the frame rate without a GPU. */
 const MAX_STROKED_LINK_COUNT = 2500;
@@ -44,6 +44,16 @@ function drawArrow(context, x, y, angle, size, color) {
   context.restore();
 }
 
+function drawRings(context, points, style) {
+  context.beginPath();
+  for (const [x, y] of points) {
+    context.moveTo(x + style.radius, y);
+    context.arc(x, y, style.radius, 0, 2 * Math.PI);
+  }
+  setStroke(context, style);
+  context.stroke();
+}
+
 /** Whether the point is in the triangle of `drawArrow`. */
 function isInArrow({ x, y, angle }, size, pointX, pointY) {
   const [along, across] = locatePoint({ x, y, cosine: Math.cos(angle), sine: Math.sin(angle) }, pointX, pointY);
@@ -52,8 +62,10 @@ function isInArrow({ x, y, angle }, size, pointX, pointY) {
 
 export function drawLegendSample(context, style) {
   if (style === BORDER_STYLE) return drawBorderMark(context, 12, 7, 5);
+  if (style.radius) return drawRings(context, [[12, 7]], { ...style, radius: 5 });
   if (!style.width) return drawArrow(context, 12, 7, 0, 6, style.color);
   setStroke(context, style);
+  context.globalAlpha = style.alpha ?? 1;
   context.stroke(new Path2D("M0 7H24"));
 }
 
@@ -113,6 +125,7 @@ export class Painter {
       const polylines = view.listPolylines();
       for (const polyline of polylines) if (view.blockFlags[polyline.block] & RESTRICTED) this.#drawBand(polyline, lineIndex);
       this.#drawPaths(polylines, meanLinkPixels >= MIN_FULL_WIDTH_LINK_PIXELS ? 1 : 0.6);
+      for (const style of SWITCH_STYLES) if (isDetailed || style.size) drawRings(context, this.#listSwitchPoints(style), style);
       this.#drawSelection();
       this.#arrowSize = isDetailed ? 7 : 4.5;
       for (const { x, y, angle, state } of trains) drawArrow(context, x, y, angle, this.#arrowSize, TRAIN_STYLES[state].color);
@@ -124,6 +137,16 @@ export class Painter {
       labeller.drawBlockNames(polylines);
     }
     this.#drawScale();
+  }
+
+  /** The centre of each visible link that has the flag of `style`. */
+  #listSwitchPoints({ flag }) {
+    const { view } = this;
+    const points = [];
+    view.linkFlags.forEach((flags, link) => {
+      if (flags & flag && view.isLinkVisible(link)) points.push(view.getLinkCenter(link));
+    });
+    return points;
   }
 
   /** Writes an image directly, which takes a few nanoseconds per pixel of track. */
@@ -166,6 +189,10 @@ export class Painter {
     }
     // Restrictions and alarms go on top, where thousands of trains cannot hide them.
     [...BAND_STYLES, ALARM_STYLE].forEach(drawStyle);
+    for (const style of SWITCH_STYLES.filter(({ size }) => size)) {
+      const [pixel, pixelSize] = [toPixel(style.color), scaleSize(style.size)];
+      for (const [x, y] of this.#listSwitchPoints(style)) fillSquare(x, y, pixelSize, pixel);
+    }
     // A train inside a restriction is drawn again, smaller than any band.
     const restrictedTrains = trains.filter(({ block }) => blockFlags[block] & RESTRICTED);
     for (const { x, y, state } of restrictedTrains) fillSquare(x, y, scaleSize(RESTRICTED_TRAIN_PIXELS), toPixel(TRAIN_STYLES[state].color));
@@ -215,6 +242,16 @@ export class Painter {
   }
 
   #drawPaths(polylines, widthFactor) {
+    const { linkFlags, visibleLinks } = this.view;
+    const isUnset = ({ first }) => linkFlags[visibleLinks[first]] & UNSET_STYLE.flag;
+    this.context.globalAlpha = UNSET_STYLE.alpha;
+    this.#strokeTrack(polylines.filter(isUnset), 0);
+    this.context.globalAlpha = 1;
+    this.#strokeTrack(polylines.filter((polyline) => !isUnset(polyline)), widthFactor);
+  }
+
+  /** No line is thinner than 1 pixel, whatever `widthFactor`. */
+  #strokeTrack(polylines, widthFactor) {
     const { context } = this;
     const { blockFlags } = this.view;
     for (const style of TRACK_STYLES) {

@@ -1,7 +1,7 @@
 // The header and the side panels.
 
 import { arrangeRows, updatePanel } from "./dom.js";
-import { SENSOR_ALARMS, TRAIN_STATES, createElement, formatCount, formatDuration, formatTime, quoteText } from "./text.js";
+import { SENSOR_ALARMS, SWITCH_ALARMS, TRAIN_STATES, createElement, formatCount, formatDuration, formatTime, quoteText } from "./text.js";
 
 const MAX_LISTED_CYCLE_LENGTH = 20;
 
@@ -82,10 +82,10 @@ export function updateRailway(describer, railway, isPartial) {
     className: railway.unprotected_closure_count ? "critical" : "warning",
     rows: railway.restrictions.map((restriction) => [restriction.id, describeRestriction(describer, restriction)]),
     note: [...restrictionNotes, formatCount(railway.restriction_count)].join(" of ") });
-  updateList({ id: "alarms", title: "Sensor alarms", totalCount: railway.alarm_count, className: "critical", isPartial,
+  updateList({ id: "alarms", title: "Alarms", totalCount: railway.alarm_count, className: "critical", isPartial,
     remark: railway.fenced_count ? `Blocks fenced after a recovery: ${formatCount(railway.fenced_count)}. They become clear by themselves.` : "",
-    rows: railway.alarms.map(({ kind, block }) =>
-      [block, [createRow([describer.linkBlock(block)], SENSOR_ALARMS[kind] ?? kind, kind === "silent" ? "warning" : "critical")]]) });
+    rows: railway.alarms.map(({ kind, block }) => [kind in SWITCH_ALARMS ? `switch-${block}` : block,
+      [createRow([describer.linkBlock(block)], SENSOR_ALARMS[kind] ?? SWITCH_ALARMS[kind] ?? kind, ["silent", "switch_clamped"].includes(kind) ? "warning" : "critical")]]) });
 }
 
 /** Returns the class and the text of a cluster's fault margin. `cluster` is null if its observer does not respond. */

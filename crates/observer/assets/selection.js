@@ -52,6 +52,11 @@ function describeChainEnd(describer, { chain, is_cycle: isCycle }, timeMs) {
   return createElement("div", "chain-end", `Last of ${chain.length} trains in its chain:`, ...describeTrain(describer, chain.at(-1), timeMs));
 }
 
+function describeSwitch({ name, state, text }) {
+  const className = { set: "", uncontrolled: "muted", moving: "warning", commanded: "warning", clamped: "warning" }[state] ?? "critical";
+  return createElement("p", "", createElement("span", "muted", "Switch ", createElement("bdi", "", name), ": "), createElement("bdi", className, text));
+}
+
 function showRetiredBlock(describer, { block, successors, has_removed_track: hasRemovedTrack }) {
   showPanel(`Block ${describer.layout.retiredBlockNames.get(block)}`,
     createElement("p", "warning", "Retired by a layout change."),
@@ -86,6 +91,7 @@ export const SELECTION_PANELS = {
       area < 0 ? "" : createField("Area", describer.linkArea(area)),
       station === undefined ? "" : createField("Station", describer.linkStation(station)),
       createElement("p", "", ...(block.holder === null ? ["No train holds it."] : [block.is_reserved ? "Reserved for " : "Held by ", describer.linkTrain(block.holder, "train")])),
+      ...(block.switches ?? []).map(describeSwitch),
       block.queue.length ? createField("Queue", ...joinItems(block.queue.map((train) => describer.linkTrain(train, "train")))) : "",
       createElement("ul", "", ...block.restrictions.map((restriction) => createElement("li", "", ...describeRestriction(describer, restriction)))));
     return { blocks: [block.block], chainLinks: [] };

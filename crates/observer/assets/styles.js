@@ -35,6 +35,15 @@ export const TRACK_STYLES = [
   ALARM_STYLE,
 ];
 
+/** A link that needs another position of a switch is thin and faint. It keeps its colour, so it hides no occupancy. */
+export const UNSET_STYLE = { label: "Not set", color: "#66768c", width: 1, alpha: 0.45, flag: 1 };
+/** A ring on a block's first link, in drawing order. The overview has only those with a `size`. */
+export const SWITCH_STYLES = [
+  { label: "Moving", color: "#ffb000", width: 2, flag: 2, radius: 6, dash: [3, 3] },
+  { label: "Clamped", color: "#4db8ff", width: 2, flag: 4, radius: 6, size: 4 },
+  { label: "Failed", color: "#ff3df2", width: 3, flag: 8, radius: 6, size: 5 },
+];
+
 /** By train state, which is also the drawing order. `size` applies to the overview. */
 export const TRAIN_STYLES = [
   null,

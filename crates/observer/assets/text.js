@@ -52,6 +52,15 @@ export const SENSOR_ALARMS = {
   silent: "Sensor silent",
 };
 
+export const SWITCH_ALARMS = {
+  switch_trailed: "Switch trailed",
+  switch_wrongly_set: "Switch wrongly set",
+  switch_undetected: "Switch without detection",
+  switch_overdue: "Switch command overdue",
+  controller_silent: "Switch controller silent",
+  switch_clamped: "Switch clamped",
+};
+
 /** In a network, a restriction's number is its area times this, plus its identifier there. */
 const RESTRICTIONS_PER_AREA = 2 ** 32;
 
@@ -118,6 +127,10 @@ export class Describer {
       case "fenced": return [block, " is fenced after a recovery"];
       case "awaiting_clear": return [block, " was only just released"];
       case "block_stopped": return [block, " is under a stop order"];
+      case "switch": return reason.switch
+        ? ["Switch ", createElement("bdi", "", reason.switch.name), " in ", block, ": ", createElement("bdi", "", reason.switch.text)]
+        : ["The switches in ", block, " were only just proven"];
+      case "clamped": return ["It needs a new route: a switch in ", block, " is clamped in another position"];
       case "stop_order": return ["Ordered to stop by ", this.linkRestriction(reason.restriction)];
       case "removing": return ["Dispatchers have begun its removal"];
       case "removed": return ["Removed by dispatchers"];

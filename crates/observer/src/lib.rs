@@ -24,6 +24,7 @@ pub mod log;
 mod metrics;
 mod options;
 mod process;
+pub mod switches;
 mod time;
 
 pub use changes::add_stored_changes;

@@ -6,6 +6,7 @@ use vumara_config::ClusterConfig;
 
 use crate::activity::ActiveDevices;
 use crate::changes::list_retired_blocks;
+use crate::dashboard::SwitchCounts;
 use crate::follower::FollowerStatus;
 
 /// Returns the OpenMetrics text.
@@ -13,6 +14,7 @@ pub fn encode_metrics(
     config: &ClusterConfig,
     status: &FollowerStatus,
     devices: ActiveDevices,
+    switches: SwitchCounts,
     fault_margin: Option<i32>,
 ) -> String {
     let mut registry = Registry::with_prefix("vumara_observer");
@@ -63,6 +65,16 @@ pub fn encode_metrics(
             "active_trains",
             "Trains with an executed input within report_max_age_ms",
             devices.train_count,
+        ),
+        (
+            "failed_switches",
+            "Controlled switches that are trailed, wrongly set, undetected, overdue or without a report, and not clamped",
+            switches.failed_count,
+        ),
+        (
+            "clamped_switches",
+            "Switches that dispatchers have clamped",
+            switches.clamped_count,
         ),
     ];
     for (name, help, value) in gauges {

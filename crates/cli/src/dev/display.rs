@@ -32,14 +32,14 @@ impl Display {
     }
 
     pub fn print_introduction(&mut self, cluster: &LocalRailway) -> io::Result<()> {
-        let (path, first_path) = (cluster.path.display(), cluster.directories[0].0.display());
-        let (name, areas, subject) = match self.area_count {
-            1 => ("cluster", String::new(), "it"),
-            count => ("network", format!("{count} areas of "), "an area"),
+        let path = cluster.path.display();
+        let (name, areas) = match self.area_count {
+            1 => ("cluster", String::new()),
+            count => ("network", format!("{count} areas of ")),
         };
         self.print_message(&format!(
             "{} the {name} in {path}: {areas}{REPLICA_COUNT} replicas, {} trains, {} sensors\n\
-             Inspect {subject} with: vumara status --cluster {first_path}",
+             Inspect it with: vumara status --cluster {path}",
             if cluster.is_new {
                 "Created"
             } else {

@@ -10,6 +10,7 @@ use vumara_observer::audit::get_restricted_blocks;
 use super::order::Order;
 use super::selection::{Selection, find_block};
 use super::serials::AreaSerial;
+use super::switches::SwitchArguments;
 
 #[derive(Clone, clap::Subcommand)]
 pub enum Action {
@@ -39,7 +40,7 @@ pub enum Action {
         /// The restrictions' identifiers
         #[arg(value_name = "ID", required = true)]
         ids: Vec<u32>,
-        /// Lift them only if they have these serials: one per ID, separated by commas
+        /// Lift them only if they have these serials: one per ID, or for a single ID one per area, separated by commas
         #[arg(long = "serial", value_name = "SERIAL", value_delimiter = ',')]
         serials: Vec<AreaSerial>,
     },
@@ -84,6 +85,23 @@ pub enum Action {
     },
     /// Withdraw a train's yield order
     WithdrawYield(TrainArgument),
+    /// Move a switch of a block that no train holds. Needs two dispatchers
+    MoveSwitch {
+        #[command(flatten)]
+        switch: SwitchArguments,
+        /// The position's name
+        position: String,
+    },
+    /// Confirm that staff have secured a switch, so that trains pass it at 20 km/h without its
+    /// detection. Needs two dispatchers
+    ClampSwitch {
+        #[command(flatten)]
+        switch: SwitchArguments,
+        /// The name of the position in which it is secured
+        position: String,
+    },
+    /// Return a clamped switch to its controller. Needs two dispatchers
+    UnclampSwitch(SwitchArguments),
     /// Refuse all further requests of a failed train. Needs two dispatchers
     BeginRemoval(TrainArgument),
     /// Confirm that the train has stopped, and release its blocks. Needs two dispatchers
@@ -119,8 +137,13 @@ pub enum Action {
     },
     /// Show a train's status, blocks, on-sight permit, position in the queue and yield order
     ShowTrain(TrainArgument),
-    /// Show a block's holder, detection and restrictions
+    /// Show a block's holder, detection, restrictions and switches
     ShowBlock {
+        /// The block's name
+        block: String,
+    },
+    /// Show the positions, movements, clamps and failures of a block's switches
+    ShowSwitches {
         /// The block's name
         block: String,
     },
@@ -168,6 +191,8 @@ pub enum DeviceArgument {
     Train { index: u32 },
     /// A sensor, by the name of its block
     Sensor { block: String },
+    /// A switch controller, by the name of its block
+    Controller { block: String },
     /// A dispatcher, by index
     Dispatcher { index: u32 },
 }
@@ -183,18 +208,17 @@ pub enum Plan {
 impl Action {
     /// Whether the arguments or the reply can name a block.
     pub fn needs_layout(&self) -> bool {
-        self.lists_blocks()
-            || matches!(
-                self,
-                Self::Stop(_)
-                    | Self::Close(_)
-                    | Self::LimitSpeed { .. }
-                    | Self::PermitOnSight { .. }
-                    | Self::PermitPassage { .. }
-                    | Self::RevokeKeys(DeviceArgument::Sensor { .. })
-                    | Self::ShowBlock { .. }
-                    | Self::Yield { .. }
-            )
+        self.lists_blocks() || self.to_selection().is_some()
+    }
+
+    /// Gives a `lift` of one identifier in several areas that identifier once per serial.
+    pub fn expand_lift_ids(&mut self) {
+        if let Self::Lift { ids, serials } = self
+            && let ([id], [_, _, ..]) = (&ids[..], &serials[..])
+            && serials.iter().all(|it| it.area.is_some())
+        {
+            *ids = vec![*id; serials.len()];
+        }
     }
 
     pub fn has_reasons(&self) -> bool {
@@ -213,9 +237,19 @@ impl Action {
         match self {
             Self::Yield { block, .. }
             | Self::ShowBlock { block }
-            | Self::RevokeKeys(DeviceArgument::Sensor { block }) => {
-                Some(Selection::from_name(block))
+            | Self::ShowSwitches { block }
+            | Self::MoveSwitch {
+                switch: SwitchArguments { block, .. },
+                ..
             }
+            | Self::ClampSwitch {
+                switch: SwitchArguments { block, .. },
+                ..
+            }
+            | Self::UnclampSwitch(SwitchArguments { block, .. })
+            | Self::RevokeKeys(
+                DeviceArgument::Sensor { block } | DeviceArgument::Controller { block },
+            ) => Some(Selection::from_name(block)),
             _ => self.clone().get_selection_mut().cloned(),
         }
     }
@@ -369,6 +403,9 @@ impl Action {
                     DeviceArgument::Sensor { block } => {
                         Device::Sensor(find_block(get_layout(), block)?)
                     }
+                    DeviceArgument::Controller { block } => {
+                        Device::Controller(find_block(get_layout(), block)?)
+                    }
                     DeviceArgument::Dispatcher { index } => {
                         Device::Dispatcher(DispatcherId(*index))
                     }
@@ -379,6 +416,14 @@ impl Action {
             },
             Self::ShowTrain(train) => Command::ShowTrainDetails {
                 train: train.to_id(),
+            },
+            Self::MoveSwitch { switch, position } => switch.create_move(get_layout(), position)?,
+            Self::ClampSwitch { switch, position } => {
+                switch.create_clamp(get_layout(), Some(position))?
+            }
+            Self::UnclampSwitch(switch) => switch.create_clamp(get_layout(), None)?,
+            Self::ShowSwitches { block } => Command::ShowSwitches {
+                block: find_block(get_layout(), block)?,
             },
             Self::ShowBlock { block } => Command::ShowBlock {
                 block: find_block(get_layout(), block)?,

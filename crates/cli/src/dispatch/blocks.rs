@@ -48,8 +48,11 @@ fn get_command_blocks(command: &Command) -> &[BlockId] {
         Command::PermitOnSight { blocks, .. } | Command::PermitPassage { blocks, .. } => blocks,
         Command::ShowBlock { block }
         | Command::Yield { block, .. }
+        | Command::MoveSwitch { block, .. }
+        | Command::ClampSwitch { block, .. }
+        | Command::ShowSwitches { block }
         | Command::RevokeKeys {
-            device: Device::Sensor(block),
+            device: Device::Sensor(block) | Device::Controller(block),
         } => std::slice::from_ref(block),
         _ => &[],
     }

@@ -39,11 +39,25 @@ impl Report<'_> {
                     self.format_arguments(&[*block])
                 )
             }
-            // No subcommand sends these, and no cluster accepts a proposal of one.
-            Command::MoveSwitch { .. }
-            | Command::ClampSwitch { .. }
-            | Command::ShowSwitches { .. } => {
-                format!("{command:?}")
+            &Command::MoveSwitch {
+                block,
+                switch_index,
+                position_index,
+            } => {
+                let names = self.list_switch_names(block, switch_index, Some(position_index));
+                format!("move-switch {}", format_names(&names))
+            }
+            &Command::ClampSwitch {
+                block,
+                switch_index,
+                position_index,
+            } => {
+                let verb = position_index.map_or("unclamp", |_| "clamp");
+                let names = self.list_switch_names(block, switch_index, position_index);
+                format!("{verb}-switch {}", format_names(&names))
+            }
+            Command::ShowSwitches { block } => {
+                format!("show-switches {}", self.format_arguments(&[*block]))
             }
             Command::WithdrawYield { train } => format!("withdraw-yield {}", train.0),
             Command::Impose { id, .. } | Command::ImposeWithReason { id, .. } => {
@@ -113,12 +127,15 @@ impl Report<'_> {
     }
 
     fn format_arguments(&self, blocks: &[BlockId]) -> String {
-        let is_option = |&block: &BlockId| self.get_block_name(block).starts_with('-');
-        let separator = if blocks.iter().any(is_option) {
-            "-- "
-        } else {
-            ""
-        };
-        format!("{separator}{}", self.quote_names(blocks))
+        format_names(&Vec::from_iter(
+            blocks.iter().map(|&it| self.get_block_name(it)),
+        ))
     }
+}
+
+/// Quotes `names` for a shell, so that none is read as an option.
+fn format_names(names: &[&str]) -> String {
+    let separator = names.iter().any(|it| it.starts_with('-')).then_some("--");
+    shlex::try_join(separator.into_iter().chain(names.iter().copied()))
+        .expect("a name in a layout has no control character")
 }

@@ -134,7 +134,12 @@ fn execute_plan(
             session.exchanges.clear();
         }
     }
-    result
+    result?;
+    if let Some(layout) = known.get_layout() {
+        // A reply without its switches would hide the reason for a stop.
+        (session.read_switch_details(layout)).inspect_err(|_| session.exchanges.clear())?;
+    }
+    Ok(())
 }
 
 /// Sends `command` after the queries that its output needs.

@@ -93,6 +93,7 @@ impl Report<'_> {
             ) => self.find_restriction_serial(*id),
             _ => None,
         };
+        self.add_switch_fields(exchange, &mut result);
         if let Some(serial) = serial {
             result["serial"] = json!(serial.to_string());
         }

@@ -31,7 +31,8 @@
 //! of its `track`. Imposing and `show-restriction` have `serial` as text, `show-train` has that of
 //! a removal, and `list` has `serials` by identifier. `queue_position` is 0 unless the train waits.
 //! The certificates of `list` and `show-train` are those of `ListRestrictionDetails` and
-//! `ShowTrainDetails`.
+//! `ShowTrainDetails`. `switches` and `switch_stops` come from later queries, whose certificates are
+//! not saved.
 //!
 //! A network's output also has `id` and `notes`, and each area has `notes`, and any `error` and
 //! `held_block_names`. Its `role` is `home`, `guest` or `none`. The last of these rows that occurs
@@ -59,6 +60,7 @@ mod output;
 mod selection;
 mod serials;
 mod session;
+mod switches;
 
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
@@ -100,8 +102,9 @@ pub struct Arguments {
     action: Action,
 }
 
-pub fn run(arguments: Arguments) -> Result<ExitCode> {
+pub fn run(mut arguments: Arguments) -> Result<ExitCode> {
     let started_us = read_monotonic_us();
+    arguments.action.expand_lift_ids();
     if let Some(listing) = arguments.cluster.load_network_listing()? {
         return network::run(&arguments, &listing, started_us);
     }

@@ -44,6 +44,7 @@ impl Report<'_> {
         let mut lines: Vec<_> = (self.exchanges.iter().zip(tracks.clone()))
             .flat_map(|(exchange, track)| {
                 let mut lines = self.describe_exchange(exchange, track.map(|it| it.reply));
+                lines.extend(self.describe_switches(exchange));
                 let mut summary_index = 0;
                 if let Some(summary) = &exchange.earlier_closure {
                     summary_index = lines.len();
@@ -194,6 +195,13 @@ impl Report<'_> {
                 }
                 lines
             }
+            CommandReply::Applied if matches!(exchange.command, Command::MoveSwitch { .. }) => {
+                vec![
+                format!("Applied: {command}."),
+                "It moves once its block is reported clear. `show-switches` tells when it is set."
+                    .to_owned(),
+            ]
+            }
             CommandReply::Applied => vec![format!("Applied: {command}.")],
             CommandReply::KeysRevoked { .. } => vec![
                 format!("Applied: {command}."),
@@ -257,7 +265,7 @@ impl Report<'_> {
                     .chain(names)
                     .collect()
             }
-            CommandReply::Switches { record, .. } => vec![format!("{record:?}")],
+            CommandReply::Switches { .. } => Vec::new(),
             CommandReply::TrainDetails(details) => self.describe_train_details(details),
             CommandReply::Block {
                 holder,
@@ -407,7 +415,7 @@ impl Report<'_> {
         self.get_layout().block_name(block)
     }
 
-    fn get_layout(&self) -> &Layout {
+    pub(super) fn get_layout(&self) -> &Layout {
         self.layout
             .expect("the layout is loaded for every action that names a block")
     }
@@ -440,6 +448,6 @@ pub fn format_summary(summary: &RestrictionSummary, serial: Option<Serial>, stat
     format!("{}: {effect}, by {owner}{serial}, {state}", summary.id.0)
 }
 
-fn format_field(label: &str, value: Option<String>) -> String {
+pub fn format_field(label: &str, value: Option<String>) -> String {
     format!("{label:<19}{}", value.as_deref().unwrap_or("none"))
 }

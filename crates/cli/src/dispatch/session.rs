@@ -5,6 +5,7 @@ use vumara_client::{Certified, ClientError};
 use vumara_protocol::AnswerCertificate;
 
 use super::serials::Serials;
+use super::switches::SwitchDetails;
 use crate::console::Console;
 
 pub struct Exchange {
@@ -15,6 +16,8 @@ pub struct Exchange {
     pub stored_blocks: Option<Vec<BlockId>>,
     /// The closure that refused the command, if it counts as that part of the order.
     pub earlier_closure: Option<RestrictionSummary>,
+    /// Those of the queried block or train.
+    pub switches: Vec<SwitchDetails>,
 }
 
 pub struct Session {
@@ -64,6 +67,7 @@ impl Session {
             certificate,
             stored_blocks: None,
             earlier_closure: None,
+            switches: Vec::new(),
         });
     }
 

@@ -227,7 +227,7 @@ fn unreachable_area_delays_no_other_and_a_repetition_completes_the_order() {
     );
     let stop = "stop B2 B3 B6 --id 5";
     let text = middle.run_text(&format!("{stop} --timeout-s 5"), 5);
-    assert!(text.contains("area-0 (guest): NOT REACHED"), "{text}");
+    assert!(text.contains("area-0 (guest): NOT SENT"), "{text}");
     assert!(text.contains("repeat this command with --id 5"), "{text}");
     drop(listeners);
 

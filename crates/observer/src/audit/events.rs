@@ -296,7 +296,7 @@ impl<'a> EventDecoder<'a> {
                 if let (Some((_, Obstacle::Held { holder })), _)
                 | (_, Outcome::Refused(RequestRefusal::BlockHeld { holder, .. })) =
                     (reply.outcome.get_obstruction(), reply.outcome)
-                    && holder != TrainId::RECALL
+                    && ![TrainId::RECALL, TrainId::CLAMP].contains(&holder)
                 {
                     subjects.trains.push(holder);
                 }

@@ -43,6 +43,14 @@ pub const ALARM: u8 = 1 << 6;
 /// Set by the control room, never together with another bit.
 pub const DEAD: u8 = 1 << 7;
 
+// The bits of a link. `assets/styles.js` relies on the values.
+/// A switch is in another position than the link needs.
+pub const LINK_UNSET: u8 = 1;
+// A block's first link has at most one of these, for all its switches.
+pub const LINK_MOVING: u8 = 1 << 1;
+pub const LINK_CLAMPED: u8 = 1 << 2;
+pub const LINK_FAILED: u8 = 1 << 3;
+
 #[derive(Serialize, Deserialize)]
 pub struct AreaReport {
     /// The state of the replicas and the audit log, with `cluster_id`, `layout_digest`, `age_ms`,
@@ -62,6 +70,9 @@ pub struct AreaRailway {
     pub trains: Vec<TrainPart>,
     #[serde(with = "hex")]
     pub block_flags: Vec<u8>,
+    /// A byte per link, or none if no switch has a known state.
+    #[serde(default, with = "hex", skip_serializing_if = "Vec::is_empty")]
+    pub link_flags: Vec<u8>,
     #[serde(default)]
     pub fenced_count: u32,
     pub alarm_count: u32,
@@ -114,9 +125,12 @@ pub struct TrainPart {
     pub summary: TrainSummary,
     pub details: TrainDetails,
     pub path: Vec<SegmentId>,
-    /// The segments of `path` that a block stop covers.
+    /// The segments of `path` that a block stop covers, or that are not proven.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stopped_segments: Vec<SegmentId>,
+    /// The reason for each block of `stopped_segments` that only a switch stops.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub switch_reasons: Vec<Value>,
     /// The segments of `path` that it may enter on sight.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub on_sight_segments: Vec<SegmentId>,

@@ -49,6 +49,7 @@ impl Site for Dashboard {
                 Some(encode_json(&state))
             }
             "/api/map" => Some((BINARY, get_frame()?.map.clone())),
+            "/api/link-flags" => Some((BINARY, get_frame()?.link_flags.clone())),
             "/api/train-names" => Some(encode_json(&get_frame()?.list_train_names())),
             "/v1/layout" => {
                 let initial_layout = &self.initial_configuration.layout;
@@ -74,6 +75,9 @@ impl Site for Dashboard {
                     &self.config,
                     &self.follower.lock(),
                     devices,
+                    self.get_frame()
+                        .map(|it| it.switch_counts)
+                        .unwrap_or_default(),
                     fault_margin,
                 );
                 Some((vumara_service::OPEN_METRICS, text.into()))

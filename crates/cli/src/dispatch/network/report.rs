@@ -68,7 +68,7 @@ impl AreaReport<'_> {
             AreaStatus::NotAuthorized => "NOT AUTHORIZED, its own dispatchers must act",
             AreaStatus::AwaitingConfirmation => "AWAITS A SECOND DISPATCHER",
             AreaStatus::Refused => "REFUSED",
-            AreaStatus::NotSent => "NOT REACHED, nothing was sent",
+            AreaStatus::NotSent => "NOT SENT",
             AreaStatus::Unknown => "NO ANSWER, the last command may or may not take effect",
         };
         let role = if self.is_guest { " (guest)" } else { "" };

@@ -65,12 +65,13 @@ fn format_lift_arguments(reports: &[AreaReport<'_>]) -> Option<String> {
         .map(|(area, _, serial)| Some(format!("{area}:{}", serial?)))
         .collect();
     let ids = Vec::from_iter(restrictions.map(|(_, id, _)| id.to_string()));
+    let distinct_ids = Vec::from_iter(BTreeSet::from_iter(ids.iter().map(String::as_str)));
     (!ids.is_empty()).then(|| match serials {
+        Some(serials) if let [id] = distinct_ids[..] => {
+            format!("lift {id} --serial {}", serials.join(","))
+        }
         Some(serials) => format!("lift {} --serial {}", ids.join(" "), serials.join(",")),
-        None => format!(
-            "lift {}",
-            Vec::from_iter(BTreeSet::from_iter(ids)).join(" ")
-        ),
+        None => format!("lift {}", distinct_ids.join(" ")),
     })
 }
 
@@ -163,15 +164,16 @@ impl Summary {
         add_line(&[AreaStatus::Refused], Status::Refused, &|names| {
             format!("INCOMPLETE: refused in {names}.")
         });
-        add_line(
-            &[AreaStatus::NotSent, AreaStatus::Unknown],
-            Status::Unknown,
-            &|names| {
-                format!(
-                    "INCOMPLETE: no answer from {names}. It is safe to repeat this command{id_option}."
-                )
-            },
-        );
+        add_line(&[AreaStatus::NotSent], Status::Unknown, &|names| {
+            format!(
+                "INCOMPLETE: nothing was sent to {names}. It is safe to repeat this command{id_option}."
+            )
+        });
+        add_line(&[AreaStatus::Unknown], Status::Unknown, &|names| {
+            format!(
+                "INCOMPLETE: no answer from {names}. It is safe to repeat this command{id_option}."
+            )
+        });
     }
 
     /// Refuses an order whose object no area has, if all areas with keys have answered.

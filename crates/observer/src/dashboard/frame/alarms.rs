@@ -1,4 +1,4 @@
-//! The sensor alarms of a frame.
+//! The alarms of a frame.
 //!
 //! An occupancy in a train's path, beyond a clear block ahead of it, is an alarm unless the train
 //! has a passage there. That is checked in every batch, and stays listed for 30 s after it ends. A
@@ -18,15 +18,22 @@ const ALARM_RETENTION_MS: u64 = 30_000;
 /// In descending order of urgency.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum SensorAlarm {
+pub enum Alarm {
     /// Occupied inside a train's path, beyond a clear block ahead of the train.
     OccupancyAhead,
     /// Occupied, though no train holds the block or has just released it.
     UnexpectedOccupancy,
+    SwitchTrailed,
+    SwitchWronglySet,
+    SwitchUndetected,
+    /// A command has been pending for too long.
+    SwitchOverdue,
     /// It was `OccupancyAhead` within `ALARM_RETENTION_MS`.
     RecentOccupancyAhead,
     Disturbed,
+    ControllerSilent,
     Silent,
+    SwitchClamped,
 }
 
 impl Frame {
@@ -83,7 +90,7 @@ impl Frame {
             && (self.find_fence(block)).is_some_and(|it| it.ends_at_ms >= Some(min_end_ms))
     }
 
-    pub(super) fn find_alarm(&self, block: BlockId) -> Option<SensorAlarm> {
+    pub(super) fn find_alarm(&self, block: BlockId) -> Option<Alarm> {
         let is_just_released = || {
             (self.snapshot.releases)
                 .binary_search_by_key(&block, |release| release.block)
@@ -92,25 +99,23 @@ impl Frame {
         let occupied_ahead_at_ms = self.occupied_ahead_at_ms.get(&block);
         match self.snapshot.blocks[block.0 as usize] {
             BlockRecord::Occupied if occupied_ahead_at_ms == Some(&self.batch.time_ms) => {
-                Some(SensorAlarm::OccupancyAhead)
+                Some(Alarm::OccupancyAhead)
             }
-            BlockRecord::Silent => Some(SensorAlarm::Silent),
+            BlockRecord::Silent => Some(Alarm::Silent),
             BlockRecord::Disturbed if self.is_fenced(block) => None,
-            BlockRecord::Disturbed if self.find_fence(block).is_some() => Some(SensorAlarm::Silent),
-            BlockRecord::Disturbed => Some(SensorAlarm::Disturbed),
+            BlockRecord::Disturbed if self.find_fence(block).is_some() => Some(Alarm::Silent),
+            BlockRecord::Disturbed => Some(Alarm::Disturbed),
             BlockRecord::Occupied
                 if self.holders[block.0 as usize].is_none() && !is_just_released() =>
             {
-                Some(SensorAlarm::UnexpectedOccupancy)
+                Some(Alarm::UnexpectedOccupancy)
             }
-            _ => occupied_ahead_at_ms.map(|_| SensorAlarm::RecentOccupancyAhead),
+            _ => occupied_ahead_at_ms.map(|_| Alarm::RecentOccupancyAhead),
         }
     }
 
-    pub(super) fn list_alarms(&self) -> Vec<(SensorAlarm, BlockId)> {
+    pub(super) fn list_sensor_alarms(&self) -> Vec<(Alarm, BlockId)> {
         let find_alarm = |block| Some((self.find_alarm(block)?, block));
-        let mut alarms: Vec<_> = self.layout.blocks().filter_map(find_alarm).collect();
-        alarms.sort();
-        alarms
+        self.layout.blocks().filter_map(find_alarm).collect()
     }
 }

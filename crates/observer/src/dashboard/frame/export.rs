@@ -24,6 +24,7 @@ impl Frame {
                 .filter_map(|it| self.export_train(it))
                 .collect(),
             block_flags: self.map[4 * self.trains.len()..].to_vec(),
+            link_flags: self.link_flags.to_vec(),
             fenced_count: self.read_overview("fenced_count"),
             alarm_count: self.read_overview("alarm_count"),
             alarms: self.read_overview("alarms"),
@@ -49,11 +50,18 @@ impl Frame {
             authority.filter(is_included).map(|it| it.segment).collect()
         };
         let (awaited_train, dependency) = self.find_awaited_train(condition.obstruction.as_ref());
+        let stopped_segments: Vec<_> = list_segments(|held| held.is_stopped);
+        let switch_reasons = (stopped_segments.iter()).filter_map(|&it| {
+            Some(json!(
+                self.explain_switch_stop(self.layout.segment_block(it))?
+            ))
+        });
         Some(TrainPart {
             summary: self.summarize_train(train),
             details: self.collect_details(train),
             path: self.snapshot.trains[train.0 as usize].path.clone(),
-            stopped_segments: list_segments(|held| held.is_stopped),
+            switch_reasons: switch_reasons.collect(),
+            stopped_segments,
             on_sight_segments: list_segments(|held| held.is_on_sight),
             obstruction: condition.obstruction.as_ref().map(|reason| Obstruction {
                 reason: json!(reason),

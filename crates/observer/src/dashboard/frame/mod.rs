@@ -4,6 +4,7 @@ mod alarms;
 mod export;
 mod occupancies;
 mod responses;
+mod switches;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,8 +24,12 @@ use vumara_protocol::{BatchId, DeviceClass};
 use super::clock::ClockSamples;
 use super::queue::Queues;
 use super::refusals::RefusedSegments;
-use super::trains::{Dependency, Reason, Since, TrainCondition, TrainGraph, TrainNode, find_front};
+use super::trains::{
+    Dependency, Reason, Since, TrainCondition, TrainGraph, TrainNode, TrainState, find_front,
+};
 pub use occupancies::OccupancyTracker;
+use switches::PendingCommands;
+pub use switches::SwitchCounts;
 
 struct TrainView {
     train: TrainId,
@@ -57,6 +62,11 @@ pub struct Frame {
     pub overview: Value,
     /// Per train a little-endian `u32`, its front segment times 8 plus its state. Then a byte per block.
     pub map: Bytes,
+    /// As in [`super::interface::AreaRailway`].
+    pub link_flags: Bytes,
+    pub switch_counts: SwitchCounts,
+    controls_switches: bool,
+    pending_commands: PendingCommands,
     layout: Arc<Layout>,
     snapshot: Snapshot,
     clock_samples: ClockSamples,
@@ -101,6 +111,10 @@ impl Frame {
             batch: state.last_batch(),
             overview: Value::Null,
             map: Bytes::new(),
+            link_flags: Bytes::new(),
+            switch_counts: SwitchCounts::default(),
+            controls_switches: configuration.controls_switches,
+            pending_commands: PendingCommands::new(),
             queues: Queues::new(&layout, &snapshot.tickets),
             occupied_ahead_at_ms: BTreeMap::new(),
             layout,
@@ -125,8 +139,13 @@ impl Frame {
         let nodes = frame.trains.iter().map(|view| frame.build_node(view));
         frame.graph = TrainGraph::new(nodes.collect(), frame.batch.time_ms);
         frame.occupied_ahead_at_ms = frame.collect_occupancies_ahead(previous, tracker);
-        let alarms = frame.list_alarms();
+        let mut alarms = frame.list_sensor_alarms();
         frame.map = frame.encode_map(&alarms).into();
+        frame.pending_commands = frame.collect_pending_commands(previous);
+        let switches = frame.summarize_switches();
+        (frame.link_flags, frame.switch_counts) = (switches.link_flags.into(), switches.counts);
+        alarms.extend(switches.alarms);
+        alarms.sort();
         frame.overview = frame.build_overview(&alarms);
         Ok(frame)
     }
@@ -160,8 +179,10 @@ impl Frame {
         let age_ms = last_answer_ms.map(|time_ms| self.batch.time_ms.saturating_sub(time_ms));
         let mut condition =
             TrainCondition::classify(configuration, record, reply.as_ref().zip(age_ms));
-        let holds_stopped_block =
-            (reply.iter().flat_map(|reply| &reply.authority)).any(|held| held.is_stopped);
+        let holds_stopped_block = (reply.iter().flat_map(|reply| &reply.authority)).any(|held| {
+            let block = self.layout.segment_block(held.segment);
+            held.is_stopped && self.explain_switch_stop(block).is_none()
+        });
         let explain_reason = |reason| match reason {
             Reason::Held { block, holder } => self.explain_held_block(train, block, holder),
             Reason::Closed { restriction, .. }
@@ -176,10 +197,17 @@ impl Frame {
                     .filter(|&block| self.layout.is_retired(block)),
             },
             Reason::Unknown { block } if self.is_fenced(block) => Reason::Fenced { block },
+            Reason::BlockStopped { block } => self.explain_switch_stop(block).unwrap_or(reason),
             reason => reason,
         };
         condition.reason = condition.reason.map(explain_reason);
         condition.obstruction = condition.obstruction.map(explain_reason);
+        // As before a failed sensor, it waits: `Stopped` means an order.
+        if let (TrainState::Stopped, Some(Reason::Switch { .. })) =
+            (condition.state, &condition.reason)
+        {
+            condition.state = TrainState::Waiting;
+        }
         let position = find_front(
             (record.path.iter())
                 .map(|&segment| self.get_detection(self.layout.segment_block(segment))),

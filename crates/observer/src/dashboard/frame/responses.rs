@@ -7,7 +7,7 @@ use vumara_authority::{
 use vumara_change::TrackState;
 use vumara_layout::{list_removed_blocks, list_successors};
 
-use super::alarms::SensorAlarm;
+use super::alarms::Alarm;
 use super::{Frame, escape_text};
 use crate::audit::get_restricted_blocks;
 use crate::dashboard::interface::{
@@ -34,7 +34,7 @@ impl Urgency {
 }
 
 impl Frame {
-    pub(super) fn encode_map(&self, alarms: &[(SensorAlarm, BlockId)]) -> Vec<u8> {
+    pub(super) fn encode_map(&self, alarms: &[(Alarm, BlockId)]) -> Vec<u8> {
         let mut bytes = self.graph.encode_positions();
         let blocks_offset = bytes.len();
         bytes.extend(
@@ -68,7 +68,7 @@ impl Frame {
         bytes
     }
 
-    pub(super) fn build_overview(&self, alarms: &[(SensorAlarm, BlockId)]) -> Value {
+    pub(super) fn build_overview(&self, alarms: &[(Alarm, BlockId)]) -> Value {
         let restrictions = &self.snapshot.restrictions;
         let mut listed = Vec::from_iter(
             (restrictions.iter()).map(|record| (Urgency::new(self.evaluate_track(record)), record)),
@@ -81,6 +81,7 @@ impl Frame {
             .build_overview(|train| json!(self.summarize_train(train)));
         let fields = json!({
             "train_names_hash": hash_names(&self.list_train_names()),
+            "has_link_flags": !self.link_flags.is_empty(),
             "height": self.batch.height,
             "time_ms": self.batch.time_ms,
             "fenced_count": self.snapshot.fences.iter().filter(|it| self.is_fenced(it.block)).count(),
@@ -193,6 +194,7 @@ impl Frame {
             "is_platform": self.layout.is_platform(block),
             "sensor": sensor,
             "alarm": self.find_alarm(block),
+            "switches": self.describe_switches(block),
             "holder": holder.map(|holder| holder.train),
             "queue": limit_list(self.queues.get_trains(block)),
             "is_reserved": holder.is_some_and(|holder| holder.claim.is_some()),

@@ -19,12 +19,18 @@ use crate::dashboard::trains::TrainGraph;
 use crate::dashboard::{MAX_LIST_LENGTH, MAX_LISTED_RESTRICTION_COUNT, STALE_AGE_MS};
 
 /// In descending order of urgency. A kind of a later release comes first.
-const ALARM_KINDS: [&str; 5] = [
+const ALARM_KINDS: [&str; 11] = [
     "occupancy_ahead",
     "unexpected_occupancy",
+    "switch_trailed",
+    "switch_wrongly_set",
+    "switch_undetected",
+    "switch_overdue",
     "recent_occupancy_ahead",
     "disturbed",
+    "controller_silent",
     "silent",
+    "switch_clamped",
 ];
 
 pub struct JoinedState {
@@ -128,6 +134,18 @@ impl JoinedState {
             .collect()
     }
 
+    /// The links of an area that is not live, or has no flags, get 0.
+    fn join_link_flags(&self) -> Vec<u8> {
+        let mut flags = Vec::new();
+        for (view, health) in self.views.iter().zip(&self.healths) {
+            let link_count = flags.len() + view.layout.link_blocks.len();
+            let railway = view.railway.iter().filter(|_| health.is_live());
+            flags.extend(railway.flat_map(|it| &it.link_flags));
+            flags.resize(link_count, 0);
+        }
+        flags
+    }
+
     fn summarize_train(&self, TrainId(train): TrainId) -> Value {
         let mut summary = json!(self.trains[train as usize].summary);
         (summary["train"], summary["name"]) = (json!(train), json!(self.train_names.get(&train)));
@@ -153,6 +171,8 @@ impl JoinedState {
             .build_overview(|train| self.summarize_train(train));
         railway["time_ms"] = json!(self.time_ms);
         railway["train_names_hash"] = json!(hash_names(&self.train_names));
+        railway["has_link_flags"] =
+            json!(self.iter_live_areas().any(|it| !it.1.link_flags.is_empty()));
         railway["fenced_count"] = add_counts(|it| it.fenced_count);
         railway["alarm_count"] = add_counts(|it| it.alarm_count);
         railway["alarms"] = self.merge_lists(|it| &it.alarms, rank_alarm, MAX_LIST_LENGTH);
@@ -239,6 +259,7 @@ impl Site for JoinedState {
         let item = match path {
             "/api/state" => Some(self.describe_state()),
             "/api/map" => return Ok(Some((BINARY, self.map.clone()))),
+            "/api/link-flags" => return Ok(Some((BINARY, self.join_link_flags().into()))),
             "/api/train-names" => Some(json!(Vec::from_iter(&self.train_names))),
             "/readyz" if self.iter_live_areas().next().is_some() => {
                 return Ok(Some((TEXT, "ok\n".into())));

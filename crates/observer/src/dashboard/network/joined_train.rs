@@ -1,7 +1,7 @@
 //! One train, from what each area knows of it.
 
 use serde_json::{Value, json};
-use vumara_authority::{Detection, HeldBlock, SegmentId};
+use vumara_authority::{BlockId, Detection, HeldBlock, SegmentId};
 
 use super::joined_layout::JoinedLayout;
 use crate::dashboard::interface::{DEAD, OCCUPIED, Obstruction, TrainPart, TrainSummary, UNKNOWN};
@@ -74,6 +74,13 @@ impl TrainJoiner<'_> {
             self.layout
                 .translate_value(area, part.summary.reason.as_ref()?),
         )
+    }
+
+    fn find_switch_reason(&self, parts: &[AreaPart<'_>], block: BlockId) -> Option<Value> {
+        (parts.iter())
+            .flat_map(|&(area, part)| part.switch_reasons.iter().map(move |it| (area, it)))
+            .map(|(area, reason)| self.layout.translate_value(area, reason))
+            .find(|reason| reason["block"] == block.0)
     }
 
     /// Returns all held blocks, and how many of them form the connected path that has the train.
@@ -189,6 +196,11 @@ impl TrainJoiner<'_> {
         } else {
             summary.permitted_count = count_permitted_blocks(authority);
             (summary.state, summary.reason) = match find_held_limit(authority, get_block, true) {
+                Some((Reason::BlockStopped { block }, is_next))
+                    if let Some(reason) = self.find_switch_reason(parts, block) =>
+                {
+                    (get_state(is_next), Some(reason))
+                }
                 Some((reason @ Reason::BlockStopped { .. }, true)) => {
                     (TrainState::Stopped, Some(json!(reason)))
                 }

@@ -125,6 +125,15 @@ pub enum Reason {
     BlockStopped {
         block: BlockId,
     },
+    /// The held segment is not proven. `switch` is absent if it has become proven since the reply.
+    Switch {
+        block: BlockId,
+        switch: Option<serde_json::Value>,
+    },
+    /// The requested segment needs another position of a clamped switch.
+    Clamped {
+        block: BlockId,
+    },
     StopOrder {
         restriction: RestrictionId,
     },
@@ -318,6 +327,9 @@ fn find_obstruction(outcome: Outcome) -> Option<Reason> {
         Obstacle::Held {
             holder: TrainId::RECALL,
         } => Reason::Recalled { block },
+        Obstacle::Held {
+            holder: TrainId::CLAMP,
+        } => Reason::Clamped { block },
         Obstacle::Held { holder } => Reason::Held { block, holder },
         Obstacle::Closed { id } => Reason::Closed {
             block,
