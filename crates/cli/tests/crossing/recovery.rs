@@ -117,6 +117,17 @@ fn console_and_audit_continue_through_a_change_and_a_recovery_of_one_area() {
     );
     assert_eq!(text.matches("Read the log").count(), 2, "{text}");
 
+    // Under wrong clocks, batches of epoch 0 may have been decided after the genesis time of epoch 1.
+    let dispute = json!({"after": {"height": 0, "time_ms": 0}, "before": null});
+    let labels_file = office.path().join("area-1/audit/0000000000.labels");
+    let labels = json!({"disputed": [dispute], "forward_jumps": []});
+    fs::write(&labels_file, labels.to_string()).unwrap();
+    assert_refused(
+        &run_command(&format!("audit journey --train 0 --from {stop_ms}")),
+        &["area-1", "the clocks have been wrong since height 1"],
+    );
+    fs::remove_file(labels_file).unwrap();
+
     fs::copy(
         directory.join("cluster.toml"),
         office.path().join("area-1/cluster.toml"),
