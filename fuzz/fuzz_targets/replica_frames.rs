@@ -140,9 +140,11 @@ fn sign_group(replica: ReplicaId, answers: &[&Answer]) -> Vec<u8> {
     let leaf_indexes = Vec::from_iter(0..answers.len());
     write_answer_group_frames(
         &mut frame,
-        (&padded, &tree),
+        &padded,
+        &tree,
         &leaf_indexes,
-        (replica, &signature),
+        replica,
+        &signature,
     );
     frame
 }

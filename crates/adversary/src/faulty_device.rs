@@ -76,7 +76,8 @@ impl FaultyDevice {
     pub fn write_frames(
         &mut self,
         step: u32,
-        (replica, challenge): (ReplicaId, Challenge),
+        replica: ReplicaId,
+        challenge: Challenge,
         output: &mut Vec<u8>,
     ) {
         let key = self.keys.keys[replica.index()];

@@ -271,8 +271,8 @@ impl WrongReplies {
         let mut signature = (self.identity).sign_payload(SignatureDomain::AnswerRoot, &tree.root());
         signature.0[40] ^= u8::from(self.variant == ReplyFault::InvalidSignatures);
         let (start, leaf_indexes) = (output.len(), Vec::from_iter(0..answers.len()));
-        let signer = (self.identity.replica, &signature);
-        write_answer_group_frames(output, (&answers, &tree), &leaf_indexes, signer);
+        let replica = self.identity.replica;
+        write_answer_group_frames(output, &answers, &tree, &leaf_indexes, replica, &signature);
         self.repeat_frame(start, output);
     }
 

@@ -331,8 +331,15 @@ impl Sensor {
                     .is_some()
         });
         if is_certified {
-            let answer = (result.outcome, result.session, result.height);
-            self.is_deferred |= session.settle_probe(now, 0, answer, outbox).is_some();
+            let input = session.settle_probe(
+                now,
+                0,
+                result.outcome,
+                result.session,
+                result.height,
+                outbox,
+            );
+            self.is_deferred |= input.is_some();
         }
     }
 
@@ -340,7 +347,8 @@ impl Sensor {
     pub(crate) fn handle_acknowledgement(
         &mut self,
         now: Micros,
-        (replica, epoch): (ReplicaId, u32),
+        replica: ReplicaId,
+        epoch: u32,
         received: &ReceivedAcknowledgement,
         outbox: &mut Outbox,
     ) {

@@ -395,7 +395,8 @@ impl<T: Tally> Session<T> {
     pub(crate) fn resend_input(
         &mut self,
         now: Micros,
-        (replicas, priority): (ReplicaMask, Priority),
+        replicas: ReplicaMask,
+        priority: Priority,
         outbox: &mut Outbox,
     ) {
         if let Some(input) = self.find_newest_input(priority) {
@@ -428,7 +429,7 @@ impl<T: Tally> Session<T> {
         (self.is_resent, self.last_sent_us) = (true, now + pause_us);
         if self.spend_report_credit(now, priority, outbox) {
             let replicas = outbox.connections.find_drained_replicas(self.group);
-            self.resend_input(now, (replicas, priority), outbox);
+            self.resend_input(now, replicas, priority, outbox);
         }
     }
 
@@ -562,7 +563,9 @@ impl<T: Tally> Session<T> {
         &mut self,
         now: Micros,
         index: usize,
-        (outcome, session_number, height): (Outcome, u32, u64),
+        outcome: Outcome,
+        session_number: u32,
+        height: u64,
         outbox: &mut Outbox,
     ) -> Option<Outstanding<T>> {
         let probe = self.probes.drain(..=index).next_back()?;

@@ -135,8 +135,10 @@ impl SignedSession {
         else {
             return Ok(None);
         };
-        let vote = self.decode_vote(replica, frame)?;
-        let Some((certificate, _)) = self.probes[index].tally.add_vote(now, vote, true, checker)
+        let (answer, proof) = self.decode_vote(replica, frame)?;
+        let Some((certificate, _)) = self.probes[index]
+            .tally
+            .add_vote(now, answer, proof, true, checker)
         else {
             return Ok(None);
         };
@@ -148,7 +150,7 @@ impl SignedSession {
         } = certificate.answer;
         Ok(Some(Certification::Probe {
             is_confirmed: self.is_confirmed_by(outcome, session),
-            abandoned: (self.settle_probe(now, index, (outcome, session, height), outbox))
+            abandoned: (self.settle_probe(now, index, outcome, session, height, outbox))
                 .map(Box::new),
         }))
     }
@@ -177,9 +179,10 @@ impl SignedSession {
             }
             return self.count_probe_vote(now, replica, frame, checker, outbox);
         };
-        let (vote, is_resent) = (self.decode_vote(replica, frame)?, self.is_resent);
+        let ((answer, proof), is_resent) = (self.decode_vote(replica, frame)?, self.is_resent);
         let tally = &mut self.outstanding[index].tally;
-        let Some((certificate, verdict)) = tally.add_vote(now, vote, is_resent, checker) else {
+        let Some((certificate, verdict)) = tally.add_vote(now, answer, proof, is_resent, checker)
+        else {
             return Ok(None);
         };
         let answer = &certificate.answer;

@@ -103,8 +103,15 @@ fn each_train_of_a_group_gets_its_own_certificate() {
     let tree = AnswerTree::new(answers.iter().map(Answer::compute_leaf).collect()).unwrap();
     for (index, signer) in [(0, 6), (1, 1), (2, 2), (3, 3), (4, 4)] {
         let (mut bytes, signature) = (Vec::new(), mock.sign_root(signer, tree.root()));
-        let signer = (get_replica(index), &signature);
-        write_answer_group_frames(&mut bytes, (&answers, &tree), &[1, 2, 3, 7, 10], signer);
+        let replica = get_replica(index);
+        write_answer_group_frames(
+            &mut bytes,
+            &answers,
+            &tree,
+            &[1, 2, 3, 7, 10],
+            replica,
+            &signature,
+        );
         mock.send_bytes(index, &bytes);
     }
     let certified = mock.take_certificates().into_iter();

@@ -20,7 +20,8 @@ fn answer_probe(
     mock: &mut MockCluster,
     probe: &Input,
     voters: &[usize],
-    (outcome, session): (Outcome, u32),
+    outcome: Outcome,
+    session: u32,
 ) {
     let mut template = probe.clone();
     template.header.session = 0;
@@ -57,9 +58,9 @@ fn a_train_reopens_a_lost_session_on_3_answers_and_repeats_its_request() {
     let train = mock.add_train(0);
     mock.request_path(train, &[0, 2]);
     let probe = wait_for_probe(&mut mock);
-    answer_probe(&mut mock, &probe, &[0, 1], (Outcome::SessionMismatch, 0));
+    answer_probe(&mut mock, &probe, &[0, 1], Outcome::SessionMismatch, 0);
     assert_eq!(mock.get_last_input().header.kind, InputKind::Request);
-    answer_probe(&mut mock, &probe, &[2], (Outcome::SessionMismatch, 0));
+    answer_probe(&mut mock, &probe, &[2], Outcome::SessionMismatch, 0);
     let open = mock.get_last_input().header;
     assert_eq!((open.kind, open.session), (InputKind::Open, 0));
     mock.answer_last_input(&create_grant(&[]));
@@ -80,7 +81,7 @@ fn sequence_numbers_of_a_lost_session_are_not_reused() {
     mock.request_path(train, &[0, 2]);
     let lost = mock.get_last_input().header;
     let probe = wait_for_probe(&mut mock);
-    answer_probe(&mut mock, &probe, &[0, 1, 2], (Outcome::SessionMismatch, 0));
+    answer_probe(&mut mock, &probe, &[0, 1, 2], Outcome::SessionMismatch, 0);
     assert_eq!(mock.get_last_input().header.sequence, 0);
     mock.answer_last_input(&create_grant(&[]));
     let repeated = mock.get_last_input().header;
@@ -100,7 +101,8 @@ fn a_session_that_is_intact_or_was_taken_over_is_not_reopened() {
             &mut mock,
             &probe,
             &[0, 1, 2],
-            (Outcome::SessionMismatch, current_session),
+            Outcome::SessionMismatch,
+            current_session,
         );
         mock.run_for(500 * MS);
         assert_eq!(mock.get_last_input().compute_digest(), answer.input_digest);
@@ -115,9 +117,9 @@ fn a_device_learns_that_its_keys_were_revoked() {
     let train = mock.add_train(0);
     mock.request_path(train, &[0]);
     let probe = wait_for_probe(&mut mock);
-    answer_probe(&mut mock, &probe, &[0, 1, 2], (Outcome::KeysRevoked, 0));
+    answer_probe(&mut mock, &probe, &[0, 1, 2], Outcome::KeysRevoked, 0);
     let open = mock.get_last_input();
-    answer_probe(&mut mock, &open, &[0, 1, 2], (Outcome::KeysRevoked, 0));
+    answer_probe(&mut mock, &open, &[0, 1, 2], Outcome::KeysRevoked, 0);
     assert_eq!(
         mock.client.get_session_status(DeviceHandle::Train(train)),
         SessionStatus::KeysRevoked
@@ -139,7 +141,7 @@ fn an_unacknowledged_occupation_survives_the_reopening() {
             mock.client.report_state(mock.now, sensor, state);
         }
         let probe = wait_for_probe(&mut mock);
-        answer_probe(&mut mock, &probe, &[0, 1, 2], (Outcome::SessionMismatch, 0));
+        answer_probe(&mut mock, &probe, &[0, 1, 2], Outcome::SessionMismatch, 0);
         assert_eq!(mock.acknowledge_last_input().header.kind, InputKind::Open);
         assert_eq!(
             mock.get_last_input().header.value & REPORT_STATE_MASK,
@@ -163,7 +165,8 @@ fn probes_are_rare_during_an_outage_and_frequent_after_a_lost_session() {
         &mut mock,
         &probes[1],
         &[0, 1, 2],
-        (Outcome::SessionMismatch, 0),
+        Outcome::SessionMismatch,
+        0,
     );
     mock.run_for(500 * MS);
     assert_eq!(list_probes(&mock).len(), 8);
@@ -191,7 +194,7 @@ fn fenced_sensors_leave_a_probe_for_each_other_sensor() {
         mock.run_for(100 * MS);
         for probe in list_probes(&mock) {
             probed_devices.insert(probe.header.device);
-            answer_probe(&mut mock, &probe, &[0, 1, 2], (Outcome::SessionMismatch, 2));
+            answer_probe(&mut mock, &probe, &[0, 1, 2], Outcome::SessionMismatch, 2);
         }
         mock.inputs[6].clear();
     }
@@ -239,16 +242,16 @@ fn idle_probe_counts_after_the_next_one_and_dates_its_own_height() {
 #[test]
 fn idle_probe_ends_with_its_window_and_with_its_session() {
     let (mut mock, train, probes) = start_idle_train(12_500);
-    let (device, lost) = (DeviceHandle::Train(train), (Outcome::SessionMismatch, 0));
-    answer_probe(&mut mock, &probes[0], &[0, 1, 2], lost);
+    let (device, lost) = (DeviceHandle::Train(train), Outcome::SessionMismatch);
+    answer_probe(&mut mock, &probes[0], &[0, 1, 2], lost, 0);
     assert_eq!(mock.client.get_session_status(device), SessionStatus::Open);
-    answer_probe(&mut mock, &probes[1], &[0, 1, 2], lost);
+    answer_probe(&mut mock, &probes[1], &[0, 1, 2], lost, 0);
     assert_eq!(
         mock.client.get_session_status(device),
         SessionStatus::Opening
     );
     mock.answer_last_input(&create_grant(&[]));
-    answer_probe(&mut mock, &probes[2], &[0, 1, 2], lost);
+    answer_probe(&mut mock, &probes[2], &[0, 1, 2], lost, 0);
     assert_eq!(mock.client.get_session_status(device), SessionStatus::Open);
 }
 

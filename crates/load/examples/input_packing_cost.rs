@@ -32,7 +32,8 @@ fn measure_time<T, R>(sets: &[T], input_count: usize, run: impl Fn(&T) -> R) -> 
 fn create_input(
     random: &mut ChaCha8Rng,
     railway: &Railway,
-    (device, sensor_count): (u32, u32),
+    device: u32,
+    sensor_count: u32,
     is_aged: bool,
 ) -> Input {
     let mut header = InputHeader {
@@ -75,7 +76,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                     rand::seq::index::sample(random, device_count, set_length).into_vec();
                 devices.sort_unstable();
                 let create =
-                    |index| create_input(random, &railway, (index as u32, sensor_count), is_aged);
+                    |index| create_input(random, &railway, index as u32, sensor_count, is_aged);
                 Vec::from_iter(devices.into_iter().map(create)).into()
             }));
             let count = SET_COUNT * set_length;

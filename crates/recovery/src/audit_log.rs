@@ -49,7 +49,8 @@ impl AuditTail {
 
 /// Adds the state at the end of `tail` to `snapshots`, so that survivors' batches can extend it.
 pub(super) fn add_final_state(
-    initial: (&Arc<Cluster>, &Configuration),
+    cluster: &Arc<Cluster>,
+    configuration: &Configuration,
     tail: &AuditTail,
     snapshots: &mut BTreeMap<BatchId, SnapshotImage>,
 ) -> Result<()> {
@@ -57,7 +58,13 @@ pub(super) fn add_final_state(
         base: tail.snapshot.checkpoint.batch,
         batches: tail.batches.clone(),
     };
-    let image = execute_chain(initial, &Implementation::list_all(), &tail.snapshot, &chain)?;
+    let image = execute_chain(
+        cluster,
+        configuration,
+        &Implementation::list_all(),
+        &tail.snapshot,
+        &chain,
+    )?;
     snapshots.insert(tail.get_last_batch(), image);
     Ok(())
 }

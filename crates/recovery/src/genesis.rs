@@ -101,7 +101,8 @@ fn list_stops(genesis: &StateMachine, epoch: u32) -> Result<Stops> {
 /// Executes `chain` on `base`. A state of an earlier release keeps its version, so that more batches
 /// of that release can follow.
 pub(super) fn execute_chain(
-    (cluster, configuration): (&Arc<Cluster>, &Configuration),
+    cluster: &Arc<Cluster>,
+    configuration: &Configuration,
     implementations: &[Implementation],
     base: &SnapshotImage,
     chain: &BatchChain,

@@ -150,8 +150,8 @@ pub fn recover_cluster(
     let (mut newest, mut trusted_snapshots) = (old_cluster.clone(), BTreeMap::new());
     if let Some(tail) = &options.audit_tail {
         (tail.changes.iter()).try_for_each(|it| newest.add_change(PublishedChange::clone(it)))?;
-        let initial = (&initial.to_cluster(), &configuration);
-        audit_log::add_final_state(initial, tail, &mut trusted_snapshots)?;
+        let cluster = initial.to_cluster();
+        audit_log::add_final_state(&cluster, &configuration, tail, &mut trusted_snapshots)?;
     }
     (survivors.iter()).for_each(|survivor| survivor.add_links(&mut newest));
     let foreign_links = Vec::from_iter(

@@ -163,7 +163,8 @@ impl Inputs<'_> {
         let missing = evidence.extend_chain(&mut chain, &ancestors, intact_count)?;
         let implementations = Implementation::list_all();
         let image = genesis::execute_chain(
-            (&initial, self.configuration),
+            &initial,
+            self.configuration,
             &implementations,
             snapshots[&chain.base],
             &chain,

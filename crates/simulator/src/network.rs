@@ -172,7 +172,7 @@ impl World {
         }
         let (topology, queues) = (&self.config.topology, &mut self.network.queues);
         let Some(transfer) =
-            queues.enqueue_message(self.now, topology, (from, to), &message, &mut self.random)
+            queues.enqueue_message(self.now, topology, from, to, &message, &mut self.random)
         else {
             return;
         };

@@ -111,7 +111,8 @@ impl SiteQueues {
         &mut self,
         now: Micros,
         topology: &Topology,
-        (sender, recipient): (ReplicaId, ReplicaId),
+        sender: ReplicaId,
+        recipient: ReplicaId,
         message: &Message,
         random: &mut Random,
     ) -> Option<Transfer> {

@@ -70,7 +70,8 @@ fn deliver_message(
 /// Signs `claim`, and delivers it `delivery.delay_percent` of `duration` after `start`.
 fn deliver_claim(
     context: &mut Context<'_>,
-    (start, duration): (Micros, Micros),
+    start: Micros,
+    duration: Micros,
     delivery: Delivery,
     tick: u64,
     claim: Claim,
@@ -123,7 +124,7 @@ impl TickAttack {
         if keeps_node_statements(strategy, knowledge) {
             return;
         }
-        let timing = (context.now, knowledge.hop_bound);
+        let (start, duration) = (context.now, knowledge.hop_bound);
         let longest_hop = knowledge
             .round_trips
             .iter()
@@ -134,7 +135,7 @@ impl TickAttack {
         let signed_at = context.now + echo_delay.saturating_sub(longest_hop).max(longest_hop);
         self.pending_echoes.insert((signed_at, tick), context.now);
         let absent = Claim::Echo([None; REPLICA_COUNT]);
-        deliver_claim(context, timing, strategy.absent_echo, tick, absent);
+        deliver_claim(context, start, duration, strategy.absent_echo, tick, absent);
         let (faulty, none) = (knowledge.list_faulty(), ReplicaMask::default());
         let yes_masks = match strategy.vote_move {
             VoteMove::EarlyNo => &[none; 3][..],
@@ -145,7 +146,8 @@ impl TickAttack {
             let no = yes.complement();
             deliver_claim(
                 context,
-                timing,
+                start,
+                duration,
                 strategy.votes,
                 tick,
                 Claim::Votes { ballot, yes, no },
@@ -255,7 +257,7 @@ impl TickAttack {
             VoteMove::LateNo | VoteMove::LateYes if *voters == knowledge.list_correct() => {
                 let timeout = compute_ballot_timeout(knowledge.hop_bound, ballot.saturating_add(1));
                 let claim = create_votes(ballot, strategy.vote_move == VoteMove::LateYes);
-                deliver_claim(context, (context.now, timeout), strategy.votes, tick, claim);
+                deliver_claim(context, context.now, timeout, strategy.votes, tick, claim);
             }
             _ => {}
         }

@@ -60,8 +60,13 @@ impl Client {
                 tag: MacTag::default(),
                 verified_input: Some(report.header),
             };
-            let signer = (replica, self.cluster.epoch);
-            sensor.handle_acknowledgement(now, signer, &received, &mut self.outbox);
+            sensor.handle_acknowledgement(
+                now,
+                replica,
+                self.cluster.epoch,
+                &received,
+                &mut self.outbox,
+            );
         }
         Ok(())
     }

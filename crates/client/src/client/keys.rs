@@ -49,8 +49,12 @@ impl Client {
                     .connections
                     .update_seal_key(connection, name, key);
                 for priority in Priority::ALL {
-                    let selection = (ReplicaMask::of(replica), priority);
-                    with_session!(self, device, resend_input(now, selection, &mut self.outbox));
+                    let replicas = ReplicaMask::of(replica);
+                    with_session!(
+                        self,
+                        device,
+                        resend_input(now, replicas, priority, &mut self.outbox)
+                    );
                 }
             } else {
                 status.device_without_key = Some(id);

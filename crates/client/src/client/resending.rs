@@ -23,9 +23,13 @@ impl Client {
         priorities: &[Priority],
     ) {
         for &priority in priorities {
-            let selection = (ReplicaMask::of(connection.replica), priority);
+            let replicas = ReplicaMask::of(connection.replica);
             for &device in &self.group_members[connection.group.0 as usize] {
-                with_session!(self, device, resend_input(now, selection, &mut self.outbox));
+                with_session!(
+                    self,
+                    device,
+                    resend_input(now, replicas, priority, &mut self.outbox)
+                );
             }
         }
     }

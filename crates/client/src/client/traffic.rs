@@ -257,7 +257,7 @@ impl Client {
         drop(votes);
         for received in run.iter() {
             let sensor = &mut self.sensors[received.sensor_index];
-            sensor.handle_acknowledgement(now, (replica, epoch), received, &mut self.outbox);
+            sensor.handle_acknowledgement(now, replica, epoch, received, &mut self.outbox);
         }
         run.clear();
     }

@@ -48,7 +48,8 @@ impl AnswerTally {
     pub(crate) fn add_vote(
         &mut self,
         now: Micros,
-        (answer, proof): (Answer, AnswerProof),
+        answer: Answer,
+        proof: AnswerProof,
         is_overdue: bool,
         checker: &mut SignatureChecker,
     ) -> Option<(AnswerCertificate, Verdict)> {

@@ -307,9 +307,9 @@ impl Node {
         (self.elapsed_clock).record_heartbeat(sender, challenged_at, heartbeat.elapsed_clock_ms);
         // Votes also end when their sender falls silent.
         let expires_at = expires_at.min(now + SILENCE_TIMEOUT);
-        for result in std::mem::take(&mut heartbeat.results) {
+        for (height, result) in std::mem::take(&mut heartbeat.results) {
             self.pipeline
-                .compare_result(now, sender, expires_at, result);
+                .compare_result(now, sender, expires_at, height, result);
         }
         if heartbeat.vote_ids.contains(&NO_BATCH_VOTE_ID) {
             (self.empty_ticks).record_vote(sender, expires_at, heartbeat.applied_tick);

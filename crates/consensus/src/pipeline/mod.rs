@@ -239,7 +239,7 @@ impl BatchPipeline {
                     }
                     self.unsent_results.push_back((batch.height, result));
                     let own = self.identity.replica;
-                    self.compare_result(now, own, Micros::MAX, (batch.height, result));
+                    self.compare_result(now, own, Micros::MAX, batch.height, result);
                 }
             }
             ExecutionEvent::SnapshotSynced(image) => {
@@ -278,11 +278,12 @@ impl BatchPipeline {
         now: Micros,
         replica: ReplicaId,
         expires_at: Micros,
-        result: (u64, u64),
+        height: u64,
+        result: u64,
     ) {
         let final_height = self.chain.get_highest().height;
-        let outvoted = (self.results).add_result(now, (replica, expires_at), result, final_height);
-        let height = result.0;
+        let outvoted =
+            (self.results).add_result(now, replica, expires_at, height, result, final_height);
         if outvoted.contains(self.identity.replica) && height > self.execution.restored_height {
             let reason = format!("the answers at height={height} differ from those of 3 peers");
             self.execution.raise_alarm(height, reason);

@@ -29,8 +29,10 @@ impl ResultComparison {
     pub(crate) fn add_result(
         &mut self,
         now: Micros,
-        (replica, expires_at): (ReplicaId, Micros),
-        (height, result): (u64, u64),
+        replica: ReplicaId,
+        expires_at: Micros,
+        height: u64,
+        result: u64,
         final_height: u64,
     ) -> ReplicaMask {
         while let Some(entry) = self.heights.first_entry()

@@ -65,9 +65,14 @@ impl DeviceEndpoint {
                 leaf_indexes.clear();
                 leaf_indexes.extend(chunk.iter().map(|&(_, leaf_index)| leaf_index));
                 self.write_sealed_answers(id, chunk.len(), |output| {
-                    let tree = (&signed.answers[..], &signed.tree);
-                    let signer = (replica, &signed.signature);
-                    write_answer_group_frames(output, tree, &leaf_indexes, signer);
+                    write_answer_group_frames(
+                        output,
+                        &signed.answers,
+                        &signed.tree,
+                        &leaf_indexes,
+                        replica,
+                        &signed.signature,
+                    );
                 });
             }
         }

@@ -99,7 +99,7 @@ impl ConnectionSet {
             let step = if is_opening { connection.step } else { step };
             connection.step += 1;
             for device in &mut self.devices {
-                device.write_frames(step, (replica, challenge), &mut connection.output);
+                device.write_frames(step, replica, challenge, &mut connection.output);
             }
         }
         let has_sent = connection.send_output()?;

@@ -98,11 +98,11 @@ impl Converter {
             let next_index = (index + 1) % record.boundaries.len();
             let field = format_args!("routes[{route_index}].boundaries[{index}]");
             let next_field = format_args!("routes[{route_index}].boundaries[{next_index}]");
-            let link = (
+            let (entry, exit) = (
                 self.find_number(from, field)?,
                 self.find_number(to, next_field)?,
             );
-            let segment = find_segment(&self.builder.layout, link, segments.last().copied());
+            let segment = find_segment(&self.builder.layout, entry, exit, segments.last().copied());
             segments.push(segment.ok_or_else(|| {
                 let reason = format!("no link joins it to the next boundary, {to:?}");
                 LayoutError::new(field.to_string(), from, reason)
@@ -138,7 +138,8 @@ impl Converter {
 /// Finds the segment between two boundary numbers, preferring a successor of `previous`.
 fn find_segment(
     layout: &Layout,
-    (from, to): (u32, u32),
+    from: u32,
+    to: u32,
     previous: Option<SegmentId>,
 ) -> Option<SegmentId> {
     let previous_exit = previous.map(|segment| layout.segment_exit(segment));

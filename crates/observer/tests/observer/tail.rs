@@ -218,7 +218,8 @@ fn list_histories() -> Vec<Vec<Recovery>> {
 /// Returns the log's files of `epoch`, which continues `ancestors` with one batch at `time_ms`.
 fn record_epoch_files(
     chain: &mut Chain,
-    (epoch, time_ms): (u32, u64),
+    epoch: u32,
+    time_ms: u64,
     ancestors: &[Ancestor],
     has_manifest: bool,
 ) -> tempfile::TempDir {
@@ -279,7 +280,7 @@ fn check_histories(
             if recovery.is_recorded {
                 let files = (epoch_directories.entry(format!("{epoch} {lineage:?}")))
                     .or_insert_with(|| {
-                        record_epoch_files(&mut chain, (epoch, time_ms), &lineage, has_manifest)
+                        record_epoch_files(&mut chain, epoch, time_ms, &lineage, has_manifest)
                     });
                 link_files(files.path());
                 kept_height = kept_height.max(lineage[0].height);
@@ -347,7 +348,7 @@ fn a_discarded_epoch_lacks_no_batches_of_its_predecessor() {
         time_ms: get_time_ms(0),
         digest: None,
     };
-    let files = record_epoch_files(&mut chain, (2, get_time_ms(200)), &[ancestor], true);
+    let files = record_epoch_files(&mut chain, 2, get_time_ms(200), &[ancestor], true);
     for entry in fs::read_dir(&files).unwrap().map(Result::unwrap) {
         fs::copy(entry.path(), log_directory.join(entry.file_name())).unwrap();
     }
@@ -405,7 +406,7 @@ fn a_query_is_incomplete_if_the_next_epoch_kept_another_batch_of_the_same_height
             time_ms: get_time_ms(4),
             digest: Some(chain.batches[if is_same { 3 } else { 0 }].id().digest),
         };
-        let files = record_epoch_files(&mut chain, (1, get_time_ms(100)), &[ancestor], true);
+        let files = record_epoch_files(&mut chain, 1, get_time_ms(100), &[ancestor], true);
         for file in list_segments(files.path()).unwrap() {
             fs::copy(
                 &file.path,

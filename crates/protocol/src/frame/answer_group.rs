@@ -29,9 +29,11 @@ const MAX_ROW_BYTES: usize = 96;
 /// frames as their length allows. A single answer gets its own frame type.
 pub fn write_answer_group_frames(
     output: &mut Vec<u8>,
-    (answers, tree): (&[impl Borrow<Answer>], &AnswerTree),
+    answers: &[impl Borrow<Answer>],
+    tree: &AnswerTree,
     mut leaf_indexes: &[usize],
-    (replica, signature): (ReplicaId, &Signature),
+    replica: ReplicaId,
+    signature: &Signature,
 ) {
     let path_bytes = size_of::<Digest>() * tree.iter_path(0).count();
     while let Some(&first_index) = leaf_indexes.first() {

@@ -47,8 +47,8 @@ proptest! {
         let answers = Vec::from_iter((0..selection.len()).map(|index| create_answer(index, &decision)));
         let tree = AnswerTree::new(answers.iter().map(Answer::compute_leaf).collect()).unwrap();
         let indexes = Vec::from_iter((0..selection.len()).filter(|&index| selection[index]));
-        let (mut bytes, signer) = (Vec::new(), (ReplicaId::FIRST, &Signature([7; 64])));
-        write_answer_group_frames(&mut bytes, (&answers, &tree), &indexes, signer);
+        let (mut bytes, replica, signature) = (Vec::new(), ReplicaId::FIRST, Signature([7; 64]));
+        write_answer_group_frames(&mut bytes, &answers, &tree, &indexes, replica, &signature);
         let expected = (indexes.iter())
             .map(|&index| (answers[index].clone(), tree.iter_path(index).copied().collect()));
         prop_assert_eq!(decode_answers(&bytes), Ok(expected.collect()));
@@ -56,7 +56,7 @@ proptest! {
             let mut corrupted = bytes.clone();
             corrupted[index] = byte;
             for (answer, path) in decode_answers(&corrupted).unwrap_or_default() {
-                let proof = AnswerProof { replica: signer.0, signature: *signer.1, path };
+                let proof = AnswerProof { replica, signature, path };
                 let is_signed = proof.compute_root(answer.compute_leaf()) == tree.root();
                 prop_assert!(!is_signed || answers.contains(&answer));
             }

@@ -141,8 +141,14 @@ impl Fixture {
             batches: self.batches[..height].to_vec(),
         };
         let base = self.cluster.config.load_genesis().unwrap();
-        let initial = (&self.cluster.config.to_cluster(), &self.configuration);
-        genesis::execute_chain(initial, implementations, &base, &chain)
+        let cluster = self.cluster.config.to_cluster();
+        genesis::execute_chain(
+            &cluster,
+            &self.configuration,
+            implementations,
+            &base,
+            &chain,
+        )
     }
 
     fn create_snapshot(&self, height: usize) -> SnapshotImage {

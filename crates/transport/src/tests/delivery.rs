@@ -57,7 +57,7 @@ fn messages_of_every_size_arrive_once_despite_heavy_loss_and_reordering() {
     let start = world.read_clock();
     for byte_count in (1_160..1_210).chain([8, 2_352, 2_353, 20_000, 400_000]) {
         for priority in [Vote, Set, Bulk] {
-            world.send_message((0, 1), priority, byte_count);
+            world.send_message(0, 1, priority, byte_count);
         }
         world.run_for(ms(5));
     }
@@ -97,7 +97,7 @@ fn a_transfer_uses_the_idle_capacity_without_delaying_votes_or_sets() {
         );
         let start = world.read_clock();
         while world.read_clock() < start + ms(6_000) {
-            world.send_message((0, 1), Bulk, byte_count);
+            world.send_message(0, 1, Bulk, byte_count);
             world.run_ticks(BOTH_WAYS, 17_000, interval);
         }
         world.run_for(ms(200));

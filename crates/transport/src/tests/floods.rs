@@ -27,8 +27,8 @@ fn run_flood(mut send_flood: impl FnMut(&mut World)) -> quinn_proto::ConnectionS
     let start = world.read_clock();
     for _ in 0..1_000 {
         send_flood(&mut world);
-        world.send_message((1, 0), Vote, 200);
-        world.send_message((2, 0), Set, 8);
+        world.send_message(1, 0, Vote, 200);
+        world.send_message(2, 0, Set, 8);
         world.run_for(ms(1));
     }
     assert_below(world.find_delay(Vote, start, 1.0), ms(1));
@@ -43,7 +43,7 @@ fn run_flood(mut send_flood: impl FnMut(&mut World)) -> quinn_proto::ConnectionS
 
 #[test]
 fn a_flood_of_short_messages_is_throttled() {
-    let statistics = run_flood(|world| (0..100).for_each(|_| world.send_message((2, 0), Set, 8)));
+    let statistics = run_flood(|world| (0..100).for_each(|_| world.send_message(2, 0, Set, 8)));
     assert_below(5_000, statistics.frame_rx.datagram);
     assert_below(statistics.frame_rx.datagram, 16_000);
 }
@@ -109,7 +109,7 @@ fn a_flooded_listener_delays_neither_a_link_nor_a_restart() {
         }
         match step {
             200 => world.start_replica(&create_credentials(2)),
-            _ => world.send_message((1, 0), Vote, 200),
+            _ => world.send_message(1, 0, Vote, 200),
         }
         world.run_for(ms(1));
     }
@@ -124,7 +124,7 @@ fn work_that_the_caller_reports_is_charged() {
     world
         .get_replica(0)
         .charge_peer(get_id(1), Duration::from_secs(10));
-    world.send_message((1, 0), Vote, 200);
+    world.send_message(1, 0, Vote, 200);
     world.run_for(ms(100));
     assert_below(ms(40), world.find_delay(Vote, start, 1.0));
     assert_below(world.find_delay(Vote, start, 1.0), ms(66));
@@ -174,7 +174,7 @@ fn replayed_dials_delay_no_link() {
         let start = world.read_clock();
         for step in 0..1_000 {
             replay_dials(&mut world, &dials, byte_count, step);
-            world.send_message((1, 0), Vote, 200);
+            world.send_message(1, 0, Vote, 200);
             world.run_for(ms(1));
         }
         world.run_for(ms(1));
@@ -190,7 +190,9 @@ fn replayed_dials_delay_a_restart_by_one_round_trip() {
         replay_dials(&mut world, &dials, usize::MAX, step);
         match step % 500 {
             100 => world.start_replica(&create_credentials(step / 500 % 2)),
-            255 => (BOTH_WAYS.iter()).for_each(|&route| world.send_message(route, Vote, 200)),
+            255 => {
+                (BOTH_WAYS.iter()).for_each(|&(from, to)| world.send_message(from, to, Vote, 200))
+            }
             _ => {}
         }
         world.run_for(ms(1));

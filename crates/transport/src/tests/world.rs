@@ -270,7 +270,8 @@ impl World {
 
     pub fn send_message(
         &mut self,
-        (sender, recipient): (usize, usize),
+        sender: usize,
+        recipient: usize,
         priority: Priority,
         byte_count: usize,
     ) {
@@ -360,10 +361,10 @@ impl World {
     /// Every 8 ms, sends 3 votes and a set on each of `routes`.
     pub fn run_ticks(&mut self, routes: &[(usize, usize)], set_bytes: usize, duration: Duration) {
         for step in 0..duration.as_millis() / 2 {
-            for &route in routes {
+            for &(from, to) in routes {
                 match step % 4 {
-                    0 => self.send_message(route, Priority::Set, set_bytes),
-                    _ => self.send_message(route, Priority::Vote, 200),
+                    0 => self.send_message(from, to, Priority::Set, set_bytes),
+                    _ => self.send_message(from, to, Priority::Vote, 200),
                 }
             }
             self.run_for(ms(2));
