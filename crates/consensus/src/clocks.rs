@@ -1,6 +1,6 @@
 //! The two statements about time in an input set: a wall clock reading and an aged height.
 
-use crate::peers::find_third_highest;
+use crate::ranking::find_third_highest;
 use crate::timing::VOTE_LIFETIME;
 use crate::{MILLISECOND, Micros};
 use std::collections::VecDeque;

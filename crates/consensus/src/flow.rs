@@ -1,12 +1,11 @@
 //! The values that a replica's receipts give to devices.
 
-use crate::lister::Lister;
 use crate::{MILLISECOND, Micros, SECOND};
 
 /// The lowest [`FlowStatus::report_share`], so that no sensor falls silent.
 const MIN_REPORT_SHARE: u8 = 16;
 /// A backlog whose oldest report is younger than this is only a burst.
-const MIN_BACKLOG_AGE: Micros = 150 * MILLISECOND;
+pub(crate) const MIN_BACKLOG_AGE: Micros = 150 * MILLISECOND;
 /// While reports are throttled, the share is full up to this predicted wait of a new report.
 const FULL_SHARE_WAIT: Micros = 100 * MILLISECOND;
 /// Beyond that it halves with each such time. The gain of the loop is then the same at any overload,
@@ -40,20 +39,6 @@ impl Default for FlowStatus {
     }
 }
 
-impl Lister {
-    pub(crate) fn compute_flow_status(&self, now: Micros) -> FlowStatus {
-        let get_age = |time: Option<Micros>| time.map_or(0, |time| now.saturating_sub(time));
-        let queue_age = get_age(self.pool.find_admission_end(0));
-        let shed_age = get_age(self.pool.find_oldest_shed_time());
-        FlowStatus {
-            delay: queue_age.max(shed_age) + get_age(self.window.find_oldest_listing_time()),
-            report_share: self.throttle.compute_share(self.pool.count_arrived()),
-            has_backlog: queue_age > MIN_BACKLOG_AGE || self.is_overloaded(),
-            read_interval: self.saturation.compute_read_interval(),
-        }
-    }
-}
-
 /// Chooses the report share. A skipped report waits for its successor, and so misses the deadline.
 /// So throttling starts only when the pool sheds reports, and it lasts as long as the overload.
 #[derive(Debug, Default)]
@@ -72,7 +57,7 @@ impl Throttle {
     }
 
     /// Uses the wait of a new report. The age of the oldest would lag by that wait, and oscillate.
-    fn compute_share(&self, queue_length: usize) -> u8 {
+    pub(crate) fn compute_share(&self, queue_length: usize) -> u8 {
         if !self.is_active {
             return u8::MAX;
         }

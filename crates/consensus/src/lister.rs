@@ -26,12 +26,13 @@
 //! - **Padding:** A set over 4 times the recent third largest, plus 1,024 inputs or 32 KB, is
 //!   echoed as absent. Correct owners stay within half of that factor, in inputs and in bytes.
 
-use crate::flow::Throttle;
+use crate::flow::{FlowStatus, MIN_BACKLOG_AGE, Throttle};
 use crate::ledger::AppliedTick;
 use crate::listing_window::{ListingWindow, SetBudget};
 use crate::message::InputSet;
-use crate::peers::{Peers, find_third_highest};
+use crate::peers::Peers;
 use crate::pool::{Pool, Share};
+use crate::ranking::find_third_highest;
 use crate::saturation::Saturation;
 use crate::set_sizes::SetSizes;
 use crate::timing::{MAX_TICK_INTERVAL, TARGET_LATENCY, TICKS_IN_FLIGHT};
@@ -217,5 +218,17 @@ impl Lister {
         }
         (self.pool).requeue_inputs(applied.displaced_inputs.into_iter(), false);
         (self.pool).requeue_inputs(applied.unmatched_inputs.into_iter(), true);
+    }
+
+    pub(crate) fn compute_flow_status(&self, now: Micros) -> FlowStatus {
+        let get_age = |time: Option<Micros>| time.map_or(0, |time| now.saturating_sub(time));
+        let queue_age = get_age(self.pool.find_admission_end(0));
+        let shed_age = get_age(self.pool.find_oldest_shed_time());
+        FlowStatus {
+            delay: queue_age.max(shed_age) + get_age(self.window.find_oldest_listing_time()),
+            report_share: self.throttle.compute_share(self.pool.count_arrived()),
+            has_backlog: queue_age > MIN_BACKLOG_AGE || self.is_overloaded(),
+            read_interval: self.saturation.compute_read_interval(),
+        }
     }
 }

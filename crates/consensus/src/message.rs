@@ -2,8 +2,9 @@
 
 use crate::Micros;
 pub use crate::clocks::AgingHeights;
+pub use crate::evidence::MAX_STATEMENTS_PER_MESSAGE;
+use crate::evidence::RecentStatements;
 use crate::live_votes::VoteId;
-use crate::participation::RecentStatements;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
 use std::sync::Arc;
@@ -16,8 +17,6 @@ use vumara_protocol::{
 
 /// The version of this encoding. Links refuse a peer that uses another.
 pub const PEER_PROTOCOL_VERSION: u16 = 5;
-/// The most statements in one message. A tick normally has 14.
-pub const MAX_STATEMENTS_PER_MESSAGE: usize = 256;
 
 /// In [`Heartbeat::vote_ids`], states that the epoch began under version 1, and that no applied tick
 /// has a batch. Unlike a field, it adds nothing to later heartbeats.

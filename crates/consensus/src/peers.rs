@@ -13,8 +13,9 @@
 //! - **A message that no correct replica sends:** The peer is ignored for 100 ms.
 
 use crate::clocks::WallClock;
+use crate::evidence::RecentStatements;
 use crate::message::Heartbeat;
-use crate::participation::RecentStatements;
+use crate::ranking::ReplicaList;
 use crate::timing::{
     HEARTBEAT_INTERVAL, IGNORE_DURATION, MAX_HOP_BOUND, ROUND_TRIP_SAMPLE_COUNT, SILENCE_TIMEOUT,
 };
@@ -25,8 +26,8 @@ use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use vumara_protocol::{
-    AGREEMENT_QUORUM, Claim, DeviceRoster, EquivocationProof, MAX_FAULTY_COUNT, REPLICA_COUNT,
-    ReplicaId, ReplicaMask, TickStatement,
+    AGREEMENT_QUORUM, Claim, DeviceRoster, EquivocationProof, REPLICA_COUNT, ReplicaId,
+    ReplicaMask, TickStatement,
 };
 
 /// Signatures outside ticks. A correct peer sends about 10 a second, and 64 certificates at once
@@ -41,9 +42,6 @@ const REPAIR_BYTES_PER_DEVICE_PER_S: u64 = 4;
 const MIN_BYTES_PER_S: u64 = 2 << 20;
 /// The statements and short sets of a period and the open ticks, which a starting replica asks for at once.
 const MIN_REPAIR_BURST_BYTES: u64 = 512 << 10;
-
-/// One value for each of some replicas, without an allocation.
-pub(crate) type ReplicaList<T> = ArrayVec<T, REPLICA_COUNT>;
 
 #[derive(Debug)]
 pub(crate) struct Peer {
@@ -155,13 +153,6 @@ impl Peer {
             heartbeat.wall_clock_ms.saturating_add(age / MILLISECOND),
         ))
     }
-}
-
-/// Returns the greatest of `values` that a correct replica has reached.
-pub(crate) fn find_third_highest(values: impl Iterator<Item = u64>) -> Option<u64> {
-    let mut values: ReplicaList<_> = values.collect();
-    values.sort_unstable();
-    values.into_iter().nth_back(MAX_FAULTY_COUNT)
 }
 
 #[derive(Debug)]

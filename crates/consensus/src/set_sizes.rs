@@ -4,7 +4,7 @@
 //! measure the same applied ticks, and an owner lists only half of what the others accept.
 
 use crate::message::InputSet;
-use crate::peers::find_third_highest;
+use crate::ranking::find_third_highest;
 use vumara_protocol::MAX_COMMAND_BYTES;
 
 /// Sets may double with each latency of a tick.

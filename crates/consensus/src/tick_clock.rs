@@ -3,7 +3,8 @@
 //! Every value that comes from peers is ranked so that it lies between those of correct replicas.
 
 use crate::message::Heartbeat;
-use crate::peers::{Peers, ReplicaList, find_third_highest};
+use crate::peers::Peers;
+use crate::ranking::{ReplicaList, find_third_highest};
 use crate::timing::{
     EMPTY_BATCH_INTERVAL, MAX_HOP_BOUND, MAX_OPEN_TICKS, MAX_TICK_INTERVAL, MIN_TICK_INTERVAL,
     TICKS_IN_FLIGHT, compute_hop_bound,

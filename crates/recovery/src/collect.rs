@@ -17,7 +17,10 @@ use vumara_server::{LAST_MOVE_FILE, ReplicaConfig, StopMarker};
 use vumara_storage::{Salvage, UpgradeFile};
 
 use crate::machine::{ServiceOwner, get_new_key_name, lock_data_directory};
-use crate::manifest::MAX_UNVERIFIED_KEY_COUNT;
+
+/// How many keys of discarded epochs are retired from each machine's evidence, and from unverified
+/// links. That covers 36 recoveries, and bounds what a faulty machine can add to the manifest.
+pub(super) const MAX_UNVERIFIED_KEY_COUNT: usize = 256;
 
 const NEW_KEY_FILE: &str = "new-key.toml";
 

@@ -11,11 +11,7 @@ use vumara_protocol::{
     Ancestor, Checkpoint, Inheritance, PublicKey, REPLICA_COUNT, ReplicaId, SigningKey,
 };
 
-use crate::collect::KeyOffer;
-
-/// How many keys of discarded epochs are retired from each machine's evidence, and from unverified
-/// links. That covers 36 recoveries, and bounds what a faulty machine can add to the manifest.
-pub(super) const MAX_UNVERIFIED_KEY_COUNT: usize = 256;
+use crate::collect::{KeyOffer, MAX_UNVERIFIED_KEY_COUNT};
 
 /// Returns the changes of `state`, all published and without their changes of replicas, which the
 /// manifest lists itself. `known` has the old epoch's published links of every input.

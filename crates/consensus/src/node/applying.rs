@@ -6,7 +6,7 @@ use crate::finality::is_interim_tick;
 use crate::ledger::is_period_end;
 use crate::live_votes::compute_vote_id;
 use crate::outbox::Deferred;
-use crate::peers::{ReplicaList, find_third_highest};
+use crate::ranking::{ReplicaList, find_third_highest};
 use crate::tick::Tick;
 use crate::timing::{PERIOD_TICKS, WINDOW_TICKS, compute_tick_timeout};
 use crate::{LogRecord, Micros};

@@ -3,7 +3,7 @@
 use super::Node;
 use crate::message::{Heartbeat, InputSet, Message, NO_BATCH_VOTE_ID, OwnerStatement, SetVersion};
 use crate::outbox::Deferred;
-use crate::peers::{ReplicaList, find_third_highest};
+use crate::ranking::{ReplicaList, find_third_highest};
 use crate::tick::{Context, Role, Tick};
 use crate::timing::{
     ANSWER_TIMEOUT, HEARTBEAT_INTERVAL, MAX_EXECUTION_LAG, MAX_OPEN_TICKS, SILENCE_TIMEOUT,

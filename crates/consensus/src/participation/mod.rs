@@ -12,13 +12,11 @@
 //! The log need not cover ticks in which the replica counts as faulty anyway, so a repaired liar can
 //! resume if a peer shows it one of its lies.
 
-mod evidence;
-
+use crate::evidence::UnloggedTicks;
+pub use crate::evidence::{FAULTY_TICKS_AFTER_LIE, RecentStatements};
 use crate::tick::Role;
 use crate::timing::MAX_OPEN_TICKS;
 use crate::{HorizonRecord, Phase};
-use evidence::UnloggedTicks;
-pub use evidence::{FAULTY_TICKS_AFTER_LIE, RecentStatements};
 use std::sync::Arc;
 use vumara_protocol::{
     AGREEMENT_QUORUM, BatchId, Claim, REPLICA_COUNT, ReplicaId, ReplicaMask, TickStatement,

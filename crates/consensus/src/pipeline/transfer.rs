@@ -2,7 +2,7 @@
 
 use crate::Micros;
 use crate::message::{Request, Response};
-use crate::peers::find_third_highest;
+use crate::ranking::find_third_highest;
 use crate::timing::{FETCH_TIMEOUT, HEARTBEAT_INTERVAL, SILENCE_TIMEOUT};
 use vumara_protocol::{
     CHUNK_BYTES, Checkpoint, Digest, HashDomain, REPLICA_COUNT, ReplicaId, ReplicaMask,

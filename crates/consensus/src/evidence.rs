@@ -3,12 +3,14 @@
 //! A correct replica logs each vote before it sends it, so an unlogged one is from a newer disk or
 //! from a liar. Only a conflict with the log tells them apart: no correct process signs one.
 
-use crate::message::MAX_STATEMENTS_PER_MESSAGE;
 use crate::timing::MAX_OPEN_TICKS;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use vumara_protocol::{Claim, TickStatement};
+
+/// The most statements in one message. A tick normally has 14.
+pub const MAX_STATEMENTS_PER_MESSAGE: usize = 256;
 
 /// A replica counts as faulty for this many ticks after one in which it lied. That covers the
 /// sampled votes, and the ticks that it could open above them.
@@ -73,7 +75,7 @@ impl RecentStatements {
     }
 
     /// Returns the highest tick in which a statement that `is_valid` conflicts with `logged`.
-    pub(super) fn find_lie_tick(
+    pub(crate) fn find_lie_tick(
         &self,
         logged: &[Arc<TickStatement>],
         is_valid: impl Fn(&TickStatement) -> bool,
@@ -85,7 +87,7 @@ impl RecentStatements {
     }
 
     /// Returns what the statements that `is_valid` show, if one of them `is_unlogged`.
-    pub(super) fn find_unlogged_ticks(
+    pub(crate) fn find_unlogged_ticks(
         &self,
         is_unlogged: impl Fn(&TickStatement) -> bool,
         is_valid: impl Fn(&TickStatement) -> bool,
@@ -104,9 +106,9 @@ impl RecentStatements {
 
 /// What one peer has received that the log lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) struct UnloggedTicks {
+pub(crate) struct UnloggedTicks {
     /// The lowest tick of an unlogged statement that it showed.
-    pub(super) shown_tick: u64,
+    pub(crate) shown_tick: u64,
     /// It has received no vote or echo above this tick.
-    pub(super) max_tick: u64,
+    pub(crate) max_tick: u64,
 }
