@@ -11,7 +11,8 @@ fn power_loss_of_one_area_spares_the_trains_of_the_other() {
          [railway]\ntrain_count = 40\narea_count = 2\nmotion_speedup = 50\n\
          [connections]\ntrains_per_connection = 10\n\
          [replicas.consensus]\nmin_tick_interval_us = 20000\n",
-        &format_fault("wrong_replies", "0, 1", ""),
+        // A busy machine has only 1 to 6 crossings in 10 s, and can have none.
+        &format_fault("wrong_replies", "0, 1", "until.border_crossing_count = 1"),
         &format_fault(
             "power_loss",
             "0, 1, 2, 3, 4, 5, 6",

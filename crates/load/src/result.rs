@@ -30,6 +30,8 @@ pub struct Progress {
     pub collision_count: u64,
     /// How often a train entered a block.
     pub blocks_entered: u64,
+    /// How often a train crossed a border. It restarts at 0 with the measurement.
+    pub border_crossing_count: u64,
     /// The trains that have a permission.
     pub permitted_train_count: u64,
     /// The handovers that ended with a permission.
@@ -53,6 +55,7 @@ impl Progress {
         self.recent_waits.merge(&other.recent_waits);
         self.collision_count += other.collision_count;
         self.blocks_entered += other.blocks_entered;
+        self.border_crossing_count += other.border_crossing_count;
         self.permitted_train_count += other.permitted_train_count;
         self.handover_count += other.handover_count;
         self.passed_sensor_count += other.passed_sensor_count;

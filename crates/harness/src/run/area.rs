@@ -93,7 +93,7 @@ impl<'a> AreaRun<'a> {
     }
 
     /// Returns whether every fault that ends by `event_s` has met its `until`.
-    pub fn may_end_faults(&self, event_s: f64) -> bool {
+    pub fn may_end_faults(&self, event_s: f64, border_crossing_count: u64) -> bool {
         let get_node = |replica: ReplicaId| {
             (self.observations.statuses[replica.index()].as_ref()).map(|status| &status.node)
         };
@@ -108,6 +108,7 @@ impl<'a> AreaRun<'a> {
             };
             (self.injector).count_effects(occurrence.fault_index, self.cluster)
                 >= until.effect_count
+                && border_crossing_count >= until.border_crossing_count
                 && occurrence.replicas.iter().all(is_met)
         })
     }

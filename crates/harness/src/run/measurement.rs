@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use vumara_client::read_monotonic_us;
 use vumara_launcher::Interrupt;
-use vumara_load::{LoadGenerator, LoadResult, convert_to_us};
+use vumara_load::{LoadGenerator, LoadResult, Progress, convert_to_us};
 
 use super::area::{AreaRun, Observations};
 use crate::load::wait_until_ready;
@@ -90,7 +90,7 @@ impl Measurement<'_> {
         start_us: u64,
     ) -> Result<ScheduleClock> {
         let mut clock = ScheduleClock::new(start_us);
-        let (mut sample_us, mut delay_us) = (start_us, 0);
+        let (mut sample_us, mut delay_us, mut crossing_count) = (start_us, 0, 0);
         loop {
             self.interrupt.check()?;
             let now_us = read_monotonic_us();
@@ -105,7 +105,7 @@ impl Measurement<'_> {
             if now_us >= scheduled_us + delay_us {
                 if delay_us < MAX_SCHEDULE_DELAY_US
                     && !self.areas.iter().all(|area| {
-                        area.may_end_faults(event_s.unwrap_or(f64::INFINITY))
+                        area.may_end_faults(event_s.unwrap_or(f64::INFINITY), crossing_count)
                             && event_s.is_none_or(|event_s| area.may_start_faults(event_s))
                     })
                 {
@@ -123,7 +123,9 @@ impl Measurement<'_> {
                 area.serve_operator()?;
             }
             if now_us >= sample_us {
-                self.take_sample(generator, now_us, start_us)?;
+                let progress = generator.get_progress()?;
+                crossing_count = progress.border_crossing_count;
+                self.take_sample(&progress, now_us, start_us);
                 sample_us += SAMPLE_INTERVAL_US;
             }
             let wake_us = (scheduled_us + delay_us).min(now_us + TICK_US);
@@ -133,13 +135,7 @@ impl Measurement<'_> {
         }
     }
 
-    fn take_sample(
-        &mut self,
-        generator: &mut LoadGenerator,
-        time_us: u64,
-        start_us: u64,
-    ) -> Result<()> {
-        let progress = generator.get_progress()?;
+    fn take_sample(&mut self, progress: &Progress, time_us: u64, start_us: u64) {
         for area in &mut self.areas {
             area.take_sample(progress.certified_count);
         }
@@ -156,7 +152,6 @@ impl Measurement<'_> {
                 waits.max_ms
             );
         }
-        Ok(())
     }
 }
 

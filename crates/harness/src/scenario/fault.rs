@@ -145,6 +145,8 @@ pub struct EndCondition {
     pub excluded_set_count: u64,
     /// The execution alarms of each of its replicas.
     pub alarm_count: u64,
+    /// The trains' border crossings since the start of the measurement.
+    pub border_crossing_count: u64,
 }
 
 /// A fault as the scenario file states it.

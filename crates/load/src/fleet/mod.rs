@@ -215,6 +215,7 @@ impl Fleet {
             handover_count: self.handovers.completed.answered_count,
             collision_count: statistics.collision_count,
             blocks_entered: statistics.blocks_entered,
+            border_crossing_count: statistics.border_crossing_count,
             connected_counts,
             is_ready: false,
         }
