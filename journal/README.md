@@ -103,6 +103,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [deadlock-free-routes](deadlock-free-routes.md): routes for simulated trains that conflict and never deadlock.
 - [final-check](final-check.md): an independent check of parallel sets.
 - [concurrent-checks](concurrent-checks.md): how `.ci/run` runs its steps and tests concurrently.
+- [flaky-tests](flaky-tests.md): tests that failed by chance, and their causes.
 - [check-of-changed-tests](check-of-changed-tests.md): an independent check of the tests that changed since 8392d80.
 - [compiler-defect](compiler-defect.md): a wrong count that only release builds showed.
 

@@ -134,3 +134,20 @@ Weaker, and not restored:
 | The area oracle's stops | It exempts only blocks behind the front, as the protocol does. |
 
 No new test is unable to fail, but two pass without checking: `found_routes_cross_the_borders_of_cologne` without its layout file, and `root_leaves_files_*` unless it runs as root.
+
+A second model that did not write them read the removed lines since `b7aab04` in `cli/tests/{configuration,dispatch,dispatch_changes,released_rules}.rs` and
+`client/tests/{chain,connections}.rs`. All follow intended changes and are as strict, except that `unanswered_input_is_resent_unchanged_every_250_ms` allows the second copy ±20 ms instead of ±10.
+
+## Changes against races
+
+No second reader has checked these yet. [The causes](flaky-tests.md) are listed separately.
+
+| Test | Change | Strictness |
+|---|---|---|
+| Every user of `LocalCluster::start_replicas` | The first start of an epoch also waits for a stable checkpoint. | The assertions are unchanged. These tests no longer kill or recover a cluster before its first checkpoint, which they did only by chance. |
+| `stale_backup_never_rejoins.py` | It waits for a certified reply instead of 1 s. | Equal |
+| `LocalCluster::create`, the crossing and adoption tests, `degraded_working.rs` | `confirmation_window_ms` is 1 h instead of 60 s. | None of them tests the window. `the_first_confirm_prints_less_than_the_full_window` keeps 60 s. |
+| `power_loss_of_one_area_spares_*` | The run continues after its 10 s until a train has crossed a border, for at most 120 s. | The assertions, the faults and the load are unchanged. |
+| `console_and_audit_continue_*` | **Changed assertions:** the journey from the stop's time may show a grant if it marks its time as disputed, and may read the old epoch if it warns of uncertain times. | Equal unless the output states a dispute. It does not check that the dispute is justified, which `observer/tests/observer/labels.rs` does. |
+| `the_upgraded_cluster_keeps_its_state_*` | It does not wait for replica 3, whose key the pending change replaces, to be ready. | **Weaker** by that readiness, which lasted only until the replica exited. |
+| `test_a_train_keeps_its_session_and_permission_through_an_upgrade` | It waits for the line in the log of replica 0. | Equal |

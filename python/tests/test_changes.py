@@ -142,4 +142,6 @@ def test_a_train_keeps_its_session_and_permission_through_an_upgrade(tmp_path):
         assert request_path(client, train, [0, 2, 4]) == [0, 2, 4]
         assert train.certificate.answer.session == earlier.answer.session
         assert earlier.verify_proofs(config)
-        assert "starting another release" in (cluster.directory / "replica-0.log").read_text()
+        # The answer needs only 5 replicas.
+        log_file = cluster.directory / "replica-0.log"
+        client.wait_until(lambda: "starting another release" in log_file.read_text(), TIMEOUT_S)

@@ -10,7 +10,6 @@ Expected: both restored replicas rejoin. `--control` renews the backups after bo
 
 import re
 import shutil
-import time
 
 from recovery_support import (
     install_epoch,
@@ -66,7 +65,8 @@ def check_restored_replicas_rejoin(arguments):
         create_backups(cluster)
         cluster.start_replicas()
         assert wait_until_ready(cluster)
-        time.sleep(1)
+        # A ready replica may have no batch yet, and `recover` refuses an epoch without one.
+        assert cluster.run("dispatch", "--timeout-s=60", "list").returncode == 0
         recovered = recover_cluster(cluster, [4, 5, 6])
         assert recovered.returncode == 0, recovered.stderr
         install_epoch(cluster)

@@ -188,7 +188,9 @@ fn the_upgraded_cluster_keeps_its_state_and_completes_the_unpublished_change() {
         })
         .unwrap();
     }
-    cluster.start_replicas(0..REPLICA_COUNT);
+    // It exits when the change replaces its key, perhaps before it is seen to be ready.
+    cluster.spawn_replica(3);
+    cluster.start_replicas([0, 1, 2, 4, 5, 6]);
     let _observer = cluster.start_observer();
     run_command(&directory, "change sync --cluster=.");
     assert_eq!(

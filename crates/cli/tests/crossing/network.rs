@@ -20,7 +20,7 @@ use vumara_layout::{
 use vumara_protocol::ReplicaId;
 use vumara_server::{InitOptions, ReplicaConfig, initialize_network};
 
-use crate::support::{BINARY, TIMEOUT};
+use crate::support::{BINARY, TIMEOUT, create_parameters};
 
 pub const LIFETIME: Duration = Duration::from_secs(4);
 
@@ -63,7 +63,7 @@ pub fn create_options(
         parameters: Parameters {
             permission_lifetime_ms: LIFETIME.as_millis() as u64,
             removal_wait_ms: LIFETIME.as_millis() as u64 + 1_000,
-            ..Parameters::default()
+            ..create_parameters()
         },
         ..InitOptions::new(
             layout,

@@ -111,11 +111,23 @@ fn console_and_audit_continue_through_a_change_and_a_recovery_of_one_area() {
         "audit journey --train 0 --allow-gaps --from {stop_ms}"
     ));
     let text = String::from_utf8(output.stdout).unwrap();
+    assert!(text.contains("restriction 2"), "{text}");
+    // After a stall of over 2 s, an observer disputes times, which may then lie in any interval.
+    let mut grants = text.lines().filter(|it| it.contains("granted"));
+    assert!(grants.all(|it| it.contains("(by wrong clocks)")), "{text}");
+    let warnings = String::from_utf8(output.stderr).unwrap();
+    let has_uncertain_times = (warnings.split("area area-1: ").skip(1))
+        .any(|it| it.contains(vumara_observer::audit::UNCERTAIN_TIME_ADVICE));
+    let is_old_epoch_read = text.contains("Read the log of area-1 from");
     assert!(
-        text.contains("restriction 2") && !text.contains("granted"),
+        !is_old_epoch_read || has_uncertain_times,
+        "{text}{warnings}"
+    );
+    assert_eq!(
+        text.matches("Read the log").count(),
+        2 + usize::from(is_old_epoch_read),
         "{text}"
     );
-    assert_eq!(text.matches("Read the log").count(), 2, "{text}");
 
     // Under wrong clocks, batches of epoch 0 may have been decided after the genesis time of epoch 1.
     let dispute = json!({"after": {"height": 0, "time_ms": 0}, "before": null});

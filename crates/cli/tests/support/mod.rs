@@ -26,6 +26,15 @@ pub fn create_id(index: usize) -> ReplicaId {
     ReplicaId::new(index).unwrap()
 }
 
+/// Returns parameters with which no proposal expires. A console whose session takes 7 s to open
+/// gives its command the earliest date, which confirms nothing after `confirmation_window_ms`.
+pub fn create_parameters() -> Parameters {
+    Parameters {
+        confirmation_window_ms: 3_600_000,
+        ..Parameters::default()
+    }
+}
+
 pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
     let deadline = Instant::now() + TIMEOUT;
     while !is_done() {
@@ -83,6 +92,8 @@ pub struct LocalCluster {
     processes: [Option<ChildProcess>; REPLICA_COUNT],
     pub directory: ClusterDirectory,
     pub config: ClusterConfig,
+    /// The last epoch of which the replicas are known to have stored a batch.
+    stored_epoch: Option<u32>,
     _ports: PortReservations,
     _temporary: TempDir,
 }
@@ -94,7 +105,7 @@ impl LocalCluster {
     }
 
     pub fn create_with_layout(layout: Layout, train_count: u32) -> Self {
-        Self::create_with_parameters(layout, train_count, Parameters::default())
+        Self::create_with_parameters(layout, train_count, create_parameters())
     }
 
     pub fn create_with_parameters(
@@ -124,6 +135,7 @@ impl LocalCluster {
             processes: Default::default(),
             directory,
             config,
+            stored_epoch: None,
             _ports: ports,
             _temporary: temporary,
         }
@@ -133,9 +145,11 @@ impl LocalCluster {
     pub fn open(temporary: TempDir) -> Self {
         let directory = ClusterDirectory(temporary.path().to_owned());
         let mut ports = PortReservations::default();
+        let config = vumara_launcher::reserve_cluster_addresses(&directory, &mut ports).unwrap();
         Self {
             processes: Default::default(),
-            config: vumara_launcher::reserve_cluster_addresses(&directory, &mut ports).unwrap(),
+            stored_epoch: Some(config.epoch),
+            config,
             directory,
             _ports: ports,
             _temporary: temporary,
@@ -186,15 +200,20 @@ impl LocalCluster {
         });
     }
 
-    /// Starts the replicas, and waits until they are ready.
+    /// Starts the replicas, and waits until they are ready. In a new epoch they are so before its
+    /// first batch, without which `vumara recover` refuses, so this also waits for a checkpoint.
     pub fn start_replicas(&mut self, indexes: impl IntoIterator<Item = usize> + Clone) {
         indexes
             .clone()
             .into_iter()
             .for_each(|index| self.spawn_replica(index));
-        indexes
-            .into_iter()
-            .for_each(|index| self.wait_for_status(index, "it is ready", |status| status.is_ready));
+        let (epoch, genesis_height) = (self.config.epoch, self.config.genesis.batch.height);
+        let has_stored_batch = self.stored_epoch.replace(epoch) == Some(epoch);
+        for index in indexes {
+            self.wait_for_status(index, "it is ready", |status| {
+                status.is_ready && (has_stored_batch || status.node.stable_height > genesis_height)
+            });
+        }
     }
 
     pub fn signal_replica(&mut self, index: usize, signal: Signal) {

@@ -1,0 +1,27 @@
+# Tests that failed by chance
+
+## Problem
+
+`.ci/run` passed, and then failed on the same commit and machine. Three more tests had each failed once under load.
+
+## Causes
+
+| Test | Evidence | Cause | Fix |
+|---|---|---|---|
+| `a_sensor_that_has_adopted_*` | Its logs: ready at height 0, and killed 0.3 s later | A new replica is ready before the first batch, and `recover` refuses an epoch without one. Two more Rust tests and one case had the same race. | The first start of an epoch waits for a stable checkpoint. |
+| `removal_stops_the_train_next_door_*` | The second dispatcher's reply had an expiry 31 s before its batch, and 60 s after the cluster's start. | The first guess, an expired proposal, was wrong. The confirmation had the earliest date, as a command does whose session takes 7 s to open, and the cluster was older than the window. All clusters were about 10 times slower for 100 s, until a test that syncs 7 copies of the program ended. That the disk caused this is not confirmed. | A window of 1 h, and less load in CI |
+| `power_loss_of_one_area_spares_*` | 6 runs on a busy machine had 1 to 6 border crossings, and it requires one. No log of the failure remained. | The run ended after a duration. | `until.border_crossing_count` |
+| `console_and_audit_continue_*` | By reading. No log of the failure remained. | After a stall an observer disputes times, and a query by time then includes those batches. | The test accepts what is marked as disputed. |
+
+## Load in CI
+
+- Cluster tests get half of the cores, and the simulator's tests run beside them under `nice`. Before, they shared all cores equally, in addition to pytest's workers.
+- The build's output is synced before the tests start, and has no line tables.
+- `cargo test --no-run` writes no dep-info file for `vumara`, so a harness test that ran before any Python test built 43 crates again, and replaced the program under the other tests. CI now runs `cargo build` first.
+- Pytest keeps only the directories of failed tests.
+
+## Not chosen
+
+- **Temporary directories in memory** would remove disk stalls, but also direct I/O and real syncs from every test on processes.
+- **A stable checkpoint after every start** passed, but makes restarts longer, during which queue tickets could expire.
+- **A longer default for `--timeout-s` in tests** helps only for stalls over 10 s, which fail other assertions anyway.
