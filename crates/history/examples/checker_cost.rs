@@ -86,6 +86,8 @@ fn record_history(
         },
         parameters: Default::default(),
         layout: layout.clone(),
+        controllers: Vec::new(),
+        first_controlled_height: None,
         guest_dispatchers: Vec::new(),
         starts_at_genesis: true,
         unrecorded_devices: Vec::new(),

@@ -12,8 +12,12 @@
 //!   `line_speeds` as pairs of segment and km/h, and `changes`: links, each with its
 //!   `entering_segments` and `line_speeds`, and `replacements` of `{"retired_blocks",
 //!   "added_blocks"}`
+//! - The header, for the start, and each change also have `controls_switches`, and all `controllers`
+//!   so far as pairs of an index in the dispatchers' class and a block.
 //! - `block`: `id`, and `segments` of `{"id", "entry", "exit"}`. Segment `b` follows `a` if `a.exit
-//!   == b.entry`. A retired block has `retired_height`, the last height at which it exists.
+//!   == b.entry`. A retired block has `retired_height`, the last height at which it exists. A block
+//!   with switches has `switch_position_counts`, and a segment that needs any has `switch_positions`
+//!   as pairs of a switch's and a position's index.
 //! - `stream`: `index`, `epoch`, `clock_uncertainty_us`, `end_us`. With uncertainties `u` and `v`,
 //!   an answer certainly preceded an input if `received_us + u < sent_us - v`.
 //! - `input`: `device`, `generation`, `kind`, `value`, `session`, `sequence`, `reference_height`,
@@ -144,12 +148,18 @@ fn encode_header(history: &History, options: &CheckOptions) -> Vec<u8> {
             .filter_map(|it| Some((it, layout.segment_line_speed_kmh(it)?)));
         json!(Vec::from_iter(speeds))
     };
+    let list_controllers = |height| {
+        let count = header.count_controllers(header.get_configuration(height).0.dispatcher_count);
+        json!(header.controllers[..count])
+    };
     let describe_change = |change: &RecordedChange| {
         let replacements = (change.successions.iter())
             .map(|it| json!({"retired_blocks": [it.retired], "added_blocks": it.successors}));
         let mut description = json!(change.link);
         description["entering_segments"] = list_entering_segments(change.link.height + 1);
         description["line_speeds"] = list_line_speeds(change.link.height + 1);
+        description["controls_switches"] = header.controls_switches(change.link.height + 1).into();
+        description["controllers"] = list_controllers(change.link.height + 1);
         description["replacements"] = replacements.collect();
         description
     };
@@ -165,6 +175,8 @@ fn encode_header(history: &History, options: &CheckOptions) -> Vec<u8> {
         "guest_dispatchers": header.guest_dispatchers,
         "entering_segments": list_entering_segments(0),
         "line_speeds": list_line_speeds(0),
+        "controls_switches": header.controls_switches(0),
+        "controllers": list_controllers(0),
         "parameters": header.parameters,
         "starts_at_genesis": header.starts_at_genesis,
         "unrecorded_devices": header.unrecorded_devices,
@@ -226,10 +238,21 @@ fn describe_blocks(history: &History) -> Vec<serde_json::Value> {
             let segments = Vec::from_iter(layout.block_segments(block).map(|segment| {
                 let [entry, exit] = get_boundaries(segment).map(&mut assign_number);
                 segment_boundaries.insert(segment, [entry, exit]);
-                json!({"id": segment, "entry": entry, "exit": exit})
+                let mut description = json!({"id": segment, "entry": entry, "exit": exit});
+                if let positions @ [_, ..] = layout.segment_switch_positions(segment) {
+                    let pairs = positions
+                        .iter()
+                        .map(|it| [it.switch_index, it.position_index]);
+                    description["switch_positions"] = json!(Vec::from_iter(pairs));
+                }
+                description
             }));
             let line = &mut lines[block.0 as usize];
             *line = json!({"type": "block", "id": block, "segments": segments});
+            if let switches @ [_, ..] = layout.block_switches(block) {
+                line["switch_position_counts"] =
+                    switches.iter().map(|it| it.positions.len()).collect();
+            }
             if let Some(height) = last_height {
                 line["retired_height"] = height.into();
             }

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
-use vumara_authority::{DispatcherId, Parameters, TrainId};
+use vumara_authority::{BlockId, DispatcherId, Parameters, TrainId};
 use vumara_change::Link;
 use vumara_config::ClusterConfig;
 use vumara_layout::Layout;
@@ -32,6 +32,10 @@ pub struct Header {
     pub roster: DeviceRoster,
     /// The guests, before `changes`.
     pub guest_dispatchers: Vec<DispatcherId>,
+    /// The switch controllers, after `changes`, by ascending identifier in the dispatchers' class.
+    pub controllers: Vec<(DispatcherId, BlockId)>,
+    /// The first batch that executes with `controls_switches`: 0 unless a change turned it on.
+    pub first_controlled_height: Option<u64>,
     /// The cluster's time limits and quotas, before `changes`.
     pub parameters: Parameters,
     /// The cluster's track, after `changes`.
@@ -55,6 +59,8 @@ impl Header {
             public_keys: config.get_public_keys(),
             roster: config.roster,
             guest_dispatchers: config.guest_dispatchers.clone(),
+            controllers: Vec::new(),
+            first_controlled_height: None,
             parameters: config.parameters,
             layout,
             starts_at_genesis: true,
@@ -93,9 +99,12 @@ impl Header {
         let path = directory.join(FILE_NAME);
         let mut write_file = || {
             let mut body = borsh::to_vec(&fields)?;
-            if !self.guest_dispatchers.is_empty() {
-                borsh::to_writer(&mut body, &self.guest_dispatchers)?;
-            }
+            let roles = (
+                &self.guest_dispatchers,
+                &self.controllers,
+                self.first_controlled_height,
+            );
+            borsh::to_writer(&mut body, &roles)?;
             contents.extend(format::encode_chunk(&body));
             fs::create_dir_all(directory)?;
             io::Write::write_all(&mut fs::File::create_new(&path)?, &contents)
@@ -145,8 +154,8 @@ impl Header {
         let (id, epoch, public_keys, roster, parameters, starts_at_genesis, unrecorded, layout) =
             <(_, _, _, (DeviceRoster, [u32; 3]), _, _, _, Vec<u8>)>::deserialize(&mut body)
                 .map_err(|error| error.to_string())?;
-        let guest_dispatchers = match body {
-            [] => Vec::new(),
+        let (guest_dispatchers, controllers, first_controlled_height) = match body {
+            [] => Default::default(),
             _ => borsh::from_slice(body).map_err(|error| error.to_string())?,
         };
         let (roster, added_counts) = roster;
@@ -175,6 +184,8 @@ impl Header {
             public_keys,
             roster,
             guest_dispatchers,
+            controllers,
+            first_controlled_height,
             parameters,
             layout: Arc::new(Layout::from_bytes(&layout).map_err(|error| error.to_string())?),
             starts_at_genesis,

@@ -28,6 +28,7 @@
 mod changes;
 #[cfg(feature = "check")]
 mod check;
+mod controllers;
 mod error;
 #[cfg(feature = "check")]
 mod export;

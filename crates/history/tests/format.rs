@@ -26,6 +26,8 @@ fn create_header() -> Header {
         },
         parameters: Default::default(),
         layout: Arc::new(Layout::straight_line(4)),
+        controllers: Vec::new(),
+        first_controlled_height: None,
         guest_dispatchers: Vec::new(),
         starts_at_genesis: true,
         unrecorded_devices: vec![1..2, 5..6],

@@ -212,6 +212,8 @@ impl Deployment {
 
     pub(crate) fn create_history_header(&self) -> Header {
         Header {
+            controllers: Vec::new(),
+            first_controlled_height: None,
             cluster_id: self.cluster.id,
             epoch: self.cluster.epoch,
             // The checker is given the cluster's verifier instead.

@@ -3,6 +3,7 @@
 use super::position::Window;
 use super::report::Subject;
 use super::sessions::{self, Chain};
+use super::switch_reports::has_switch;
 use super::{Context, Promise, texts};
 use crate::Micros;
 use std::collections::BTreeMap;
@@ -261,6 +262,16 @@ fn validate_command(
         )?;
         blocks.iter().try_for_each(validate_block)
     };
+    let validate_switch = |block, switch_index: u16, position_index| {
+        let controls_switches = context.header.controls_switches(height.unwrap_or(u64::MAX));
+        require(controls_switches, CommandRefusal::NoSwitchControl)?;
+        validate_block(&block)?;
+        let mut configurations = context.header.iter_configurations(height.unwrap_or(0));
+        require(
+            configurations.any(|it| has_switch(it.1, block, switch_index.into(), position_index)),
+            CommandRefusal::UnknownSwitch,
+        )
+    };
     if let Command::ImposeWithReason { reason, .. } = command {
         texts::validate_text(reason, MAX_REASON_BYTE_COUNT)?;
     }
@@ -324,11 +335,19 @@ fn validate_command(
             validate_block(block).is_ok() && !layout.block_switches(*block).is_empty(),
             CommandRefusal::UnknownDevice,
         ),
-        Command::MoveSwitch { .. } | Command::ClampSwitch { .. } => {
-            Err(CommandRefusal::NoSwitchControl)
-        }
+        &Command::MoveSwitch {
+            block,
+            switch_index,
+            position_index,
+        } => validate_switch(block, switch_index, Some(position_index)),
+        &Command::ClampSwitch {
+            block,
+            switch_index,
+            position_index,
+        } => validate_switch(block, switch_index, position_index),
         Command::RevokeKeys { device } => {
-            let device = sessions::classify_device(*device).and_then(|it| roster.get_device_id(it));
+            let device = sessions::classify_device(context.header, *device)
+                .and_then(|it| roster.get_device_id(it));
             require(device.is_some(), CommandRefusal::UnknownDevice)
         }
         Command::ShowBlock { block } | Command::ShowSwitches { block } => validate_block(block),

@@ -8,6 +8,7 @@ use super::proposals::ProposalTracker;
 use super::recovery_steps::RECOVERY_OWNER;
 use super::sensors::{Claim, ReadPoint, Sensors};
 use super::steps::StepBounds;
+use super::switches::Switches;
 use super::tickets::Tickets;
 use super::trains::Train;
 use super::yield_orders::YieldOrders;
@@ -27,6 +28,7 @@ pub(super) struct KnownState<'a> {
     pub(super) passages: Passages,
     pub(super) yield_orders: YieldOrders,
     pub(super) tickets: Tickets,
+    pub(super) switches: Switches,
 }
 
 /// One answered command, with everything that is known at its position.
@@ -221,6 +223,11 @@ impl<'a> CommandCheck<'a> {
                 block,
                 leader,
             } => self.list_yield_checks(train, block, leader),
+            &Command::MoveSwitch {
+                block,
+                switch_index,
+                ..
+            } => self.list_movement_checks(block, switch_index),
             Command::BeginRemoval { train } => {
                 vec![(
                     CommandRefusal::TrainRemoved,
@@ -326,16 +333,20 @@ impl<'a> CommandCheck<'a> {
     /// Whether the command needs a second dispatcher, or `None` if that is uncertain.
     fn needs_confirmation(&self) -> Option<bool> {
         let header = self.known_state.context.header;
-        let (roster, _) = header.get_configuration(self.read_point.position.height);
-        let initial_count = header.get_configuration(0).0.dispatcher_count;
+        let count_dispatchers = |height| {
+            let identifier_count = header.get_configuration(height).0.dispatcher_count;
+            identifier_count - header.count_controllers(identifier_count) as u32
+        };
+        let (initial_count, count) = (
+            count_dispatchers(0),
+            count_dispatchers(self.read_point.position.height),
+        );
         let guest_count = header.guest_dispatchers.len() as u32;
         match &self.step.command {
             Command::Lift { .. } if self.step.is_guest => Some(false),
-            Command::Lift { .. } if roster.dispatcher_count == guest_count + 1 => Some(false),
+            Command::Lift { .. } if count == guest_count + 1 => Some(false),
             // The history does not say which of the dispatchers that changes have added are guests.
-            Command::Lift { id }
-                if initial_count <= guest_count + 1 && initial_count < roster.dispatcher_count =>
-            {
+            Command::Lift { id } if initial_count <= guest_count + 1 && initial_count < count => {
                 self.is_foreign(*id).filter(|is_foreign| !is_foreign)
             }
             Command::Lift { id } => self.is_foreign(*id),
@@ -344,6 +355,8 @@ impl<'a> CommandCheck<'a> {
             | Command::BeginRemoval { .. }
             | Command::CompleteRemoval { .. }
             | Command::ReinstateTrain { .. }
+            | Command::MoveSwitch { .. }
+            | Command::ClampSwitch { .. }
             | Command::RevokeKeys { .. } => Some(true),
             _ => Some(false),
         }

@@ -347,6 +347,7 @@ impl<'a> Directives<'a> {
             {
                 true
             }
+            (Effect::BlockStop(_), _) if passage.switch_effects.may_stop => true,
             (Effect::Closure(_) | Effect::Stop(..), Some(id)) => {
                 self.get_restriction(RestrictionId(id), position).is_unknown
             }

@@ -1,4 +1,5 @@
-//! Checks in real time that two epochs never let two trains into one block.
+//! Checks in real time that two epochs never let two trains into one block, or a switch move
+//! in a train's permission.
 //!
 //! No order connects the batches that a recovery has lost to those of the new epoch, and the old
 //! replicas may still be answering.
@@ -9,10 +10,16 @@ use crate::history::LoadedStream;
 use crate::{Event, Header, History, HistoryError, Micros, Recovery};
 use rayon::prelude::*;
 use std::collections::HashMap;
-use vumara_authority::{BlockId, Detection, Encoding, Outcome, Request, TrainReply};
+use vumara_authority::{
+    BlockId, Detection, Encoding, Layout, Outcome, Request, SwitchReply, TrainReply,
+};
 use vumara_protocol::{Answer, DeviceClass, DeviceId, Digest, Input, InputHeader, InputKind};
 
-/// The time in which a reply certainly lets its train enter a block at line speed.
+/// How long after its input's first transmission an `Execute` lets a controller begin.
+const SWITCH_COMMAND_LIFETIME_US: Micros = 1_000_000;
+
+/// The time in which a reply certainly lets its train enter a block at line speed, or its controller
+/// move a switch.
 struct Permission {
     block: BlockId,
     epoch: u32,
@@ -80,36 +87,56 @@ impl StreamScan<'_> {
         let (device, layout) = (answer.device, &self.header.layout);
         self.end_permissions(device, received_us, &[]);
         let train = self.trains.entry(device).or_default();
-        let (Some((digest, sent_us)), Ok(reply)) =
-            (train.request, TrainReply::decode(&answer.decision))
-        else {
+        let Some((_, sent_us)) = (train.request).filter(|it| it.0 == answer.input_digest) else {
             return;
         };
-        let is_accepted = matches!(reply.outcome, Outcome::Accepted(_));
-        if digest != answer.input_digest || !is_accepted || reply.stop_order.is_some() {
-            return;
-        }
-        let lifetimes_ms = (self.header.iter_parameters(0..=u64::MAX))
-            .map(|parameters| parameters.permission_lifetime_ms);
-        let lapses_us = sent_us.saturating_add(lifetimes_ms.min().unwrap_or(0) * 1000);
-        let uncertainty_us = self.stream.clock_uncertainty_us;
-        for held in &reply.authority {
-            if held.detection == Detection::Clear
-                && !held.is_stopped
-                && layout.contains_segment(held.segment)
-            {
-                train.open_indexes.push(self.permissions.len());
-                self.permissions.push(Permission {
-                    block: layout.segment_block(held.segment),
-                    epoch: self.stream.epoch,
-                    device,
-                    reception: Reception::from_answer(answer, received_us),
-                    from_us: received_us.saturating_add(uncertainty_us),
-                    until_us: (lapses_us.min(self.stream.end_us)).saturating_sub(uncertainty_us),
-                });
+        let (blocks, lifetime_us) = match self.header.find_controlled_block(device) {
+            Some(block) => {
+                let is_movement = matches!(
+                    SwitchReply::decode(&answer.decision),
+                    Ok(SwitchReply::Execute(command)) if !command.positions.is_empty()
+                );
+                (
+                    Vec::from_iter(is_movement.then_some(block)),
+                    SWITCH_COMMAND_LIFETIME_US,
+                )
             }
+            None => {
+                let lifetimes_ms = (self.header.iter_parameters(0..=u64::MAX))
+                    .map(|parameters| parameters.permission_lifetime_ms);
+                (
+                    list_permitted_blocks(layout, answer),
+                    lifetimes_ms.min().unwrap_or(0) * 1000,
+                )
+            }
+        };
+        let lapses_us = sent_us.saturating_add(lifetime_us);
+        let uncertainty_us = self.stream.clock_uncertainty_us;
+        for block in blocks {
+            train.open_indexes.push(self.permissions.len());
+            self.permissions.push(Permission {
+                block,
+                epoch: self.stream.epoch,
+                device,
+                reception: Reception::from_answer(answer, received_us),
+                from_us: received_us.saturating_add(uncertainty_us),
+                until_us: (lapses_us.min(self.stream.end_us)).saturating_sub(uncertainty_us),
+            });
         }
     }
+}
+
+fn list_permitted_blocks(layout: &Layout, answer: &Answer) -> Vec<BlockId> {
+    let reply = (TrainReply::decode(&answer.decision).ok())
+        .filter(|it| matches!(it.outcome, Outcome::Accepted(_)) && it.stop_order.is_none());
+    (reply.iter().flat_map(|it| &it.authority))
+        .filter(|it| {
+            it.detection == Detection::Clear
+                && !it.is_stopped
+                && layout.contains_segment(it.segment)
+        })
+        .map(|it| layout.segment_block(it.segment))
+        .collect()
 }
 
 fn scan_stream<'a>(

@@ -227,6 +227,12 @@ impl Holdings {
         self.transitions.iter_overlapping(block.0, window)
     }
 
+    /// Whether `block` may have been released in `window`, or held by another train than a certain holder.
+    pub fn may_have_other_holders(&self, block: BlockId, window: Window) -> bool {
+        window.from < self.unknown_holders_until
+            || self.iter_transitions(block, window).next().is_some()
+    }
+
     /// Whether `train` may have released blocks after `position` that the history does not show.
     pub fn is_unknown_after(&self, train: TrainId, position: Position) -> bool {
         position < self.unknown_until[train.0 as usize]

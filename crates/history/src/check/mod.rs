@@ -14,7 +14,8 @@
 //!   in real time. A withheld block that is granted, shown as free, or taken in another position,
 //!   within `removal_wait_ms` of the open.
 //! - `durability`: A lost block, restriction, permit, passage, name, reason, removal, serial, yield
-//!   order, ticket, proposal, revocation or session. An extension despite a stop. Two answers to
+//!   order, ticket, proposal, revocation, session, clamp or switch command. A switch command that
+//!   returns after its execution, or whose serial falls. An extension despite a stop. Two answers to
 //!   one input.
 //! - `freshness`: A detection that no possible report explains. A `Clear` whose report was sent
 //!   over `report_max_age_ms` before the request. An unconfirmed block that is not `Unknown`, or
@@ -23,6 +24,10 @@
 //!   out of turn. A wrong refusal, a missing second dispatcher, a confirmation after the window in
 //!   real time, a command with another serial or date than its object, or a session with another
 //!   layout.
+//! - `switches`: An `Execute` with positions while its block is not `Clear` since its last release,
+//!   is withheld, or has been permitted to its holder. One that moves a trailed or clamped switch, or
+//!   that neither the holder's segment nor a `MoveSwitch` asks for. A held segment without
+//!   `is_stopped` while a command is pending, or without a clamp or a fresh report of each position.
 //! - `justification`: A refusal, obstacle, recall, stop or limit whose stated cause did not exist,
 //!   a wrong `is_in_force`, or a path that ends early
 //! - `deadline`: A wait over `deadline_us` outside the `excluded_intervals`
@@ -68,6 +73,8 @@
 //!
 //! - Candidates of different devices are chosen independently, and lost state is found only when an
 //!   answer depends on it. A lost session shows only as a missed deadline.
+//! - A history shows no movement of a switch, so it cannot show a controller that breaks rule 31.
+//!   Under control, the serial of a restriction or removal is known only once a query has shown it.
 //! - Acknowledgements have no signatures, so the checker relies on the client for their count.
 //! - Logical time is invisible. `Unknown` is accepted for a report over 6 s old. Both checkers
 //!   count one step per 2 s outside the `excluded_intervals`. So a block may be withheld for about
@@ -87,6 +94,7 @@
 
 mod batches;
 mod certificates;
+mod clamps;
 mod command_step;
 mod commands;
 mod context;
@@ -105,6 +113,7 @@ mod passages;
 mod passes;
 mod paths;
 mod position;
+mod proofs;
 mod proposals;
 mod queries;
 mod queue;
@@ -117,6 +126,10 @@ mod serials;
 mod sessions;
 mod steps;
 mod survey;
+mod switch_answers;
+mod switch_commands;
+mod switch_reports;
+mod switches;
 mod takeovers;
 mod texts;
 mod tickets;
@@ -133,7 +146,7 @@ use commands::KnownState;
 use context::{Context, MAX_LOGICAL_LEAD_MS};
 use directives::Directives;
 use holdings::Holdings;
-use partition::Partition;
+use partition::{Partition, Role};
 use passages::Passages;
 use rayon::prelude::*;
 use report::ViolationCollector;
@@ -141,9 +154,10 @@ use sensors::{SensorShard, Sensors};
 use sessions::Revocations;
 use steps::StepBounds;
 use survey::Survey;
+use switch_reports::Controller;
+use switches::Switches;
 use tickets::Tickets;
 use trains::Train;
-use vumara_protocol::DeviceClass;
 use yield_orders::YieldOrders;
 
 /// Verifies every certificate of `history` and checks the promises, on rayon's current pool.
@@ -161,7 +175,7 @@ pub fn check_history(
     if options.recoveries.is_empty() {
         return check_order(history, options);
     }
-    let collector = ViolationCollector::new(header.roster, options.max_violation_count);
+    let collector = ViolationCollector::new(header, options.max_violation_count);
     epoch_exclusion::check_permissions(history, &options.recoveries, &collector)?;
     let mut statistics = Statistics::default();
     for lineage in lineage::list_lineages(history, options, &collector)? {
@@ -233,6 +247,7 @@ fn check_pass<'a>(
         steps,
         yield_orders: YieldOrders::build(context, directives, commands, &trains),
         tickets: Tickets::build(context, steps, directives, &trains),
+        switches: Switches::build(context, commands, timelines.controllers, &trains),
         sensors,
         directives,
         holdings,
@@ -242,8 +257,11 @@ fn check_pass<'a>(
         commands::check_commands(&known_state, &trains, commands);
     }
     let check_train = |train: Train| replies::check_replies(&known_state, &train);
-    let statistics =
-        (trains.into_par_iter().map(check_train)).reduce(Statistics::default, Statistics::merge);
+    let controller_statistics = (known_state.switches.controllers.par_iter())
+        .map(|(_, controller)| switch_answers::check_answers(&known_state, controller));
+    let statistics = (trains.into_par_iter().map(check_train))
+        .chain(controller_statistics)
+        .reduce(Statistics::default, Statistics::merge);
     known_state.sensors.check_deferred_observations();
     Statistics {
         pass_count: 1,
@@ -251,16 +269,17 @@ fn check_pass<'a>(
     }
 }
 
-/// The ordered inputs of every sensor and train. Those outside the pass have none.
+/// The ordered inputs of every sensor, train and controller. Those outside the pass have none.
 struct Timelines {
     sensor_shards: Vec<SensorShard>,
     trains: Vec<Train>,
+    controllers: Vec<Controller>,
     /// What this pass and the earlier ones prove.
     steps: StepBounds,
 }
 
 impl Timelines {
-    /// Checks the sessions and waits of sensors and trains, and orders their inputs.
+    /// Checks the sessions and waits of sensors, trains and controllers, and orders their inputs.
     fn build(
         context: &Context<'_>,
         partition: Partition<'_>,
@@ -269,26 +288,28 @@ impl Timelines {
     ) -> Self {
         let process_shard = |shard_index| {
             let (mut sensors, mut trains) = (SensorShard::default(), Vec::new());
-            let mut statistics = Statistics::default();
-            for (class, operations) in partition.join_shard(context, shard_index) {
+            let (mut controllers, mut statistics) = (Vec::new(), Statistics::default());
+            for (role, operations) in partition.join_shard(context, shard_index) {
                 let chain =
                     sessions::check_device(context, revocations, operations, &mut statistics);
-                match class {
-                    DeviceClass::Sensor(block) => sensors.add_sensor(context, block, &chain),
-                    DeviceClass::Train(index) => {
-                        trains.push(Train::decode_chain(context, index, chain))
+                match role {
+                    Role::Sensor(block) => sensors.add_sensor(context, block, &chain),
+                    Role::Train(index) => trains.push(Train::decode_chain(context, index, chain)),
+                    Role::Controller(block) => {
+                        controllers.push(Controller::decode_chain(context, block, chain))
                     }
-                    DeviceClass::Dispatcher(_) => unreachable!("dispatchers have their own shard"),
+                    Role::Dispatcher => unreachable!("dispatchers have their own shard"),
                 }
             }
-            (sensors, (trains, statistics))
+            (sensors, (trains, controllers, statistics))
         };
         let (sensor_shards, results): (Vec<_>, Vec<_>) = (0..partition.shard_count)
             .into_par_iter()
             .map(process_shard)
             .unzip();
-        let mut trains = Vec::new();
-        for (shard_trains, statistics) in results {
+        let (mut trains, mut controllers) = (Vec::new(), Vec::new());
+        for (shard_trains, shard_controllers, statistics) in results {
+            controllers.extend(shard_controllers);
             trains.extend(shard_trains);
             *total = statistics.merge(std::mem::take(total));
         }
@@ -297,6 +318,7 @@ impl Timelines {
         Self {
             sensor_shards,
             trains,
+            controllers,
             steps: StepBounds::build(&context.batches, &context.options.excluded_intervals),
         }
     }

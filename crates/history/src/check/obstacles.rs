@@ -6,14 +6,38 @@ use super::passage_candidates::PassageCandidates;
 use super::queue::BlockRequest;
 use super::replies::{ReplyCheck, is_same_link};
 use super::sensors::{Claim, Observation, ReadPoint};
-use super::{Promise, Statistics, paths};
+use super::{KnownState, Promise, Statistics, paths};
+use std::ops::RangeInclusive;
 use vumara_authority::{
     AuthorityEnd, BlockId, Detection, Obstacle, Outcome, Request, RequestRefusal, RestrictionId,
     SegmentId, TrainId,
 };
 
+impl KnownState<'_> {
+    /// Returns the reference heights of a clear report that may not be dated after the last release of `block`.
+    pub(super) fn find_awaiting_clear_heights(
+        &self,
+        block: BlockId,
+        read_point: &ReadPoint,
+    ) -> Option<RangeInclusive<u64>> {
+        let (header, holdings) = (self.context.header, &self.holdings);
+        let min_height = read_point.min_reference_height;
+        let position = read_point.position;
+        // A change that raises the age limit gives every block a release.
+        let raise_height =
+            (header.changes.iter().map(|change| change.link.height)).rfind(|&height| {
+                let get_limit_ms = |height| compute_age_limit_ms(header.get_parameters(height));
+                height < position.height && get_limit_ms(height) < get_limit_ms(height + 1)
+            });
+        let release_height = holdings.find_possible_release(block, min_height, position);
+        let last_height = (release_height.max(raise_height))
+            .map(|it| self.steps.find_last_simultaneous_height(it));
+        last_height.map(|it| 0..=it.saturating_sub(1))
+    }
+}
+
 impl ReplyCheck<'_> {
-    fn check_claim(
+    pub fn check_claim(
         &self,
         block: BlockId,
         claim: Claim,
@@ -44,8 +68,9 @@ impl ReplyCheck<'_> {
                     || may_pass || self.is_permitted(block) != Some(false),
                     |it| it.is_on_sight,
                 ),
-            clear_heights: may_have(Detection::Clear)
-                .then_some(release_height.unwrap_or(0)..=u64::MAX),
+            clear_heights: (may_have(Detection::Clear)
+                || held.is_some_and(|it| self.find_switch_effects(block, it).may_hide_clear))
+            .then_some(release_height.unwrap_or(0)..=u64::MAX),
             allows_unconfirmed: false,
         };
         let description = "said to be grantable, which needs a permit, a passage or a clear report dated after its last release,";
@@ -53,20 +78,10 @@ impl ReplyCheck<'_> {
     }
 
     fn check_awaiting_clear(&self, block: BlockId) {
-        let (header, holdings) = (self.known_state.context.header, &self.known_state.holdings);
-        let min_height = self.read_point.min_reference_height;
-        let position = self.read_point.position;
-        // A change that raises the age limit gives every block a release.
-        let raise_height =
-            (header.changes.iter().map(|change| change.link.height)).rfind(|&height| {
-                let get_limit_ms = |height| compute_age_limit_ms(header.get_parameters(height));
-                height < position.height && get_limit_ms(height) < get_limit_ms(height + 1)
-            });
-        let release_height = holdings.find_possible_release(block, min_height, position);
-        let last_height = (release_height.max(raise_height))
-            .map(|it| self.known_state.steps.find_last_simultaneous_height(it));
         let claim = Claim {
-            clear_heights: last_height.map(|it| 0..=it.saturating_sub(1)),
+            clear_heights: self
+                .known_state
+                .find_awaiting_clear_heights(block, &self.read_point),
             ..Claim::from_detections(&[])
         };
         self.check_claim(
@@ -224,12 +239,23 @@ impl ReplyCheck<'_> {
         statistics: &mut Statistics,
     ) {
         let (known_state, read_point, block) = (self.known_state, &self.read_point, blocks[index]);
+        let segment = paths::get_path(request)[index];
         match obstacle {
+            Some(Obstacle::Held {
+                holder: TrainId::CLAMP,
+            }) if self.step.may_be_accepted_move() => {
+                self.check_no_yield_order(block);
+                self.check_first_obstacles_absent(blocks, index);
+                return self.check_clamp_obstacle(block, segment, true);
+            }
             Some(Obstacle::Held { holder }) => {
                 return self.check_held(request, blocks, index, holder, statistics);
             }
             Some(Obstacle::Closed { id }) => return self.check_closed(blocks, index, id),
-            Some(_) => self.check_no_yield_order(block),
+            Some(_) => {
+                self.check_no_yield_order(block);
+                self.check_clamp_obstacle(block, segment, false);
+            }
             None => {}
         }
         self.check_first_obstacles_absent(blocks, index);
@@ -284,12 +310,7 @@ impl ReplyCheck<'_> {
                 self.report_violation(Promise::Justification, reason);
             }
             if obstacle_index == 0 {
-                let at_batch_time = ReadPoint {
-                    min_reference_height: 0,
-                    earliest_sent_us: 0,
-                    ..*read_point
-                };
-                known_state.check_detection(&at_batch_time, block, Detection::Clear);
+                known_state.check_detection(&read_point.to_batch_time(), block, Detection::Clear);
             }
             return;
         }
@@ -338,6 +359,7 @@ impl ReplyCheck<'_> {
                 }
                 _ => {
                     self.check_stop(&[block], None);
+                    self.check_clamp_obstacle(block, path[index], false);
                     self.check_extensible(index, block, may_pass);
                 }
             }

@@ -6,15 +6,37 @@ use super::operations::{DeviceEvents, Operation};
 use super::survey::Survey;
 use crate::format::{Decoder, Encoder};
 use crate::history::LoadedStream;
-use crate::{Event, History, HistoryError};
+use crate::{Event, Header, History, HistoryError};
 use rayon::prelude::*;
 use std::collections::HashSet;
 use std::ops::Range;
+use vumara_authority::BlockId;
 use vumara_protocol::{DeviceClass, DeviceId, RootCache};
 
 /// The decoded events of one shard take about 20 times its recorded bytes.
 const SHARD_BYTES: usize = 256 << 10;
 const MAX_SHARD_COUNT: usize = 1024;
+
+/// What a device is to the checks.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Role {
+    Sensor(u32),
+    Train(u32),
+    Controller(BlockId),
+    Dispatcher,
+}
+
+impl Role {
+    pub fn from_device(header: &Header, device: DeviceId) -> Option<Self> {
+        Some(match header.roster.classify_device(device)? {
+            DeviceClass::Sensor(block) => Self::Sensor(block),
+            DeviceClass::Train(index) => Self::Train(index),
+            DeviceClass::Dispatcher(_) => {
+                (header.find_controlled_block(device)).map_or(Self::Dispatcher, Self::Controller)
+            }
+        })
+    }
+}
 
 /// Consecutive events of one stream, by shard. They stay encoded, at a tenth of their decoded size.
 struct Part<'a> {
@@ -22,8 +44,8 @@ struct Part<'a> {
     shards: Vec<Vec<u8>>,
 }
 
-/// The events of one pass's recorded devices, without the invalid certificates. Sensor or train
-/// `device` is in shard `device % shard_count`, and all dispatchers are in one further shard.
+/// The events of one pass's recorded devices, without the invalid certificates. All dispatchers are
+/// in the last shard, and any other `device` is in shard `device % shard_count`.
 pub(super) struct Partition<'a> {
     pub shard_count: usize,
     parts: Vec<Part<'a>>,
@@ -39,9 +61,9 @@ impl<'a> Partition<'a> {
         let pass_bytes = history.count_bytes() / passes.count_passes();
         let shard_count =
             (pass_bytes / SHARD_BYTES + history.streams.len()).clamp(1, MAX_SHARD_COUNT);
-        let find_shard = |device| match header.roster.classify_device(device)? {
+        let find_shard = |device| match Role::from_device(header, device)? {
             _ if !passes.has_device(pass_index, device) || header.is_unrecorded(device) => None,
-            DeviceClass::Dispatcher(_) => Some(shard_count),
+            Role::Dispatcher => Some(shard_count),
             _ => Some((device.0 % shard_count as u32) as usize),
         };
         let build_part = |(_, stream, chunks): (usize, &'a LoadedStream, &[Range<usize>])| {
@@ -101,7 +123,7 @@ impl<'a> Partition<'a> {
         shard_index: usize,
         devices: Range<u32>,
         stride: u32,
-    ) -> impl Iterator<Item = (DeviceClass, Vec<Operation>)> + 'b {
+    ) -> impl Iterator<Item = (Role, Vec<Operation>)> + 'b {
         let device_ids = devices.clone().step_by(stride as usize).map(DeviceId);
         let mut events: Vec<_> = device_ids
             .clone()
@@ -115,20 +137,20 @@ impl<'a> Partition<'a> {
             .expect("`build` encoded these events");
         }
         device_ids.zip(events).filter_map(|(device, events)| {
-            let class = context.header.roster.classify_device(device)?;
-            Some((class, events.join(context, device)))
+            let role = Role::from_device(context.header, device)?;
+            Some((role, events.join(context, device)))
         })
     }
 
-    /// Returns the operations of every sensor and train of a shard, in identifier order.
+    /// Returns the operations of every sensor, train and controller of a shard, in identifier order.
     pub fn join_shard<'b>(
         &self,
         context: &'b Context<'_>,
         shard_index: usize,
-    ) -> impl Iterator<Item = (DeviceClass, Vec<Operation>)> + 'b {
+    ) -> impl Iterator<Item = (Role, Vec<Operation>)> + 'b {
         let devices = shard_index as u32..context.header.roster.device_count();
         (self.join_devices(context, shard_index, devices, self.shard_count as u32))
-            .filter(|(class, _)| !matches!(class, DeviceClass::Dispatcher(_)))
+            .filter(|(role, _)| *role != Role::Dispatcher)
     }
 
     /// Returns the operations of every dispatcher.
@@ -140,7 +162,7 @@ impl<'a> Partition<'a> {
         };
         let joined = self.join_devices(context, self.shard_count, devices, 1);
         joined
-            .filter(|(class, _)| matches!(class, DeviceClass::Dispatcher(_)))
+            .filter(|(role, _)| *role == Role::Dispatcher)
             .map(|(_, operations)| operations)
             .collect()
     }

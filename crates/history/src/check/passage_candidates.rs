@@ -1,7 +1,8 @@
 //! The passages that a train may have.
 
 use super::position::{Position, Window};
-use vumara_authority::{BlockId, MAX_PASSAGE_SPEED_KMH, RestrictionId, TrainId};
+use super::proofs::SwitchEffects;
+use vumara_authority::{BlockId, CLAMP_SPEED_KMH, MAX_PASSAGE_SPEED_KMH, RestrictionId, TrainId};
 
 /// The last positions at which something certainly, and possibly, holds.
 #[derive(Clone, Copy)]
@@ -68,6 +69,7 @@ pub(super) struct PassageCandidates<'a> {
     pub may_have_permit_ceiling: bool,
     /// The line speed of the held segment, which is a ceiling too.
     pub line_speed_kmh: Option<u16>,
+    pub switch_effects: SwitchEffects,
 }
 
 impl PassageCandidates<'_> {
@@ -89,6 +91,7 @@ impl PassageCandidates<'_> {
     pub fn may_have_ceiling(&self, speed_kmh: u16) -> bool {
         self.is_unknown
             || self.line_speed_kmh == Some(speed_kmh)
+            || (self.switch_effects.may_limit_speed && speed_kmh == CLAMP_SPEED_KMH)
             || (self.may_have_permit_ceiling && speed_kmh == MAX_PASSAGE_SPEED_KMH)
             || self.passages.iter().any(|it| it.speed_kmh == speed_kmh)
     }

@@ -121,6 +121,7 @@ impl Passages {
         let is_absent = passages.is_empty() && !is_unknown;
         PassageCandidates {
             line_speed_kmh: None,
+            switch_effects: Default::default(),
             passages,
             is_unknown,
             exists: (is_certain || is_absent).then_some(is_certain),

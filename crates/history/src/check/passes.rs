@@ -18,7 +18,7 @@ use vumara_protocol::{DeviceClass, DeviceId, InputKind};
 
 use super::paths;
 
-/// How many events of a sensor take as much memory as one of a train.
+/// How many events of a sensor take as much memory as one of a train or a controller.
 const TRAIN_EVENT_WEIGHT: u64 = 8;
 
 /// Streams share the bits of a mask, which can only add streams to a pass.
@@ -88,9 +88,9 @@ impl<'a> DeviceGroups<'a> {
         })
     }
 
-    /// The last dispatcher stands for all commands.
+    /// The first dispatcher stands for all commands.
     fn get_command_device(&self) -> DeviceId {
-        DeviceId(self.nodes.len() as u32 - 1)
+        (self.header.roster.get_device_id(DeviceClass::Dispatcher(0))).expect("`new` requires one")
     }
 
     fn find_root(&self, mut device: u32) -> u32 {
@@ -155,7 +155,10 @@ impl<'a> DeviceGroups<'a> {
             | Command::NameTrain { train, .. }
             | Command::ListPassages { train }
             | Command::WithdrawYield { train } => ([Some(*train), None], &[]),
-            Command::ShowBlock { block } => ([None; 2], std::slice::from_ref(block)),
+            Command::ShowBlock { block }
+            | Command::ShowSwitches { block }
+            | Command::MoveSwitch { block, .. }
+            | Command::ClampSwitch { block, .. } => ([None; 2], std::slice::from_ref(block)),
             Command::PermitOnSight { train, blocks } => ([Some(*train), None], blocks),
             Command::PermitPassage {
                 train,
@@ -181,11 +184,15 @@ impl<'a> DeviceGroups<'a> {
         let Some(class) = self.header.roster.classify_device(device) else {
             return;
         };
-        let is_train = matches!(class, DeviceClass::Train(_));
+        let controlled_block = self.header.find_controlled_block(device);
+        let is_large = controlled_block.is_some() || matches!(class, DeviceClass::Train(_));
         let node = &self.nodes[device.0 as usize];
-        (node.weight).fetch_add(if is_train { TRAIN_EVENT_WEIGHT } else { 1 }, Relaxed);
+        (node.weight).fetch_add(if is_large { TRAIN_EVENT_WEIGHT } else { 1 }, Relaxed);
         if node.stream_mask.load(Relaxed) & get_stream_bit(stream_index) == 0 {
             (node.stream_mask).fetch_or(get_stream_bit(stream_index), Relaxed);
+        }
+        if let Some(block) = controlled_block {
+            return self.join_groups(device, DeviceClass::Sensor(block.0));
         }
         match (class, event) {
             (DeviceClass::Train(_), Event::Input { payload, .. }) => {

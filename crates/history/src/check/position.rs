@@ -2,7 +2,7 @@
 
 use vumara_protocol::{DeviceClass, DeviceRoster, InputHeader, InputKind};
 
-/// Within a batch: its start, opens, reports, commands, and then requests in rotated order.
+/// Within a batch: its start, opens, reports of sensors and controllers, commands, and then requests in rotated order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Position {
     pub height: u64,
@@ -36,6 +36,7 @@ impl Position {
     pub fn from_input(roster: &DeviceRoster, input: &InputHeader, height: u64) -> Self {
         let rank = match (input.kind, roster.classify_device(input.device)) {
             (InputKind::Open, _) => OPEN_RANK,
+            (InputKind::Request, Some(DeviceClass::Dispatcher(_))) => REPORT_RANK,
             (_, Some(DeviceClass::Dispatcher(index))) => FIRST_COMMAND_RANK + u64::from(index),
             (_, Some(DeviceClass::Train(index))) => {
                 let train_count = u64::from(roster.train_count);

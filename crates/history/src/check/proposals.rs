@@ -6,8 +6,8 @@ use super::serials::MAX_DATED_AGE_MS;
 use super::{Context, Promise};
 use std::collections::BTreeMap;
 use vumara_authority::{
-    Command, CommandRefusal, CommandReply, Device, DispatcherId, PAGE_LENGTH, Proposal,
-    RestrictionId,
+    BlockId, Command, CommandRefusal, CommandReply, Device, DispatcherId, PAGE_LENGTH, Proposal,
+    RestrictionId, TrainId,
 };
 
 /// The real time by which a confirmation may exceed a window of at most 60 s.
@@ -24,11 +24,23 @@ pub(super) struct ProposalTracker<'a> {
     pub owners: BTreeMap<RestrictionId, DispatcherId>,
 }
 
-fn get_removal_target(command: &Command) -> Option<u32> {
-    match command {
+/// The object of a command that deletes all proposals about that object.
+#[derive(PartialEq)]
+enum Target {
+    Removal(TrainId),
+    Clamp(BlockId, u16),
+}
+
+fn get_target(command: &Command) -> Option<Target> {
+    match *command {
         Command::BeginRemoval { train }
         | Command::CompleteRemoval { train }
-        | Command::ReinstateTrain { train } => Some(train.0),
+        | Command::ReinstateTrain { train } => Some(Target::Removal(train)),
+        Command::ClampSwitch {
+            block,
+            switch_index,
+            ..
+        } => Some(Target::Clamp(block, switch_index)),
         _ => None,
     }
 }
@@ -56,6 +68,7 @@ impl<'a> ProposalTracker<'a> {
                 | Command::ShowRestriction { .. }
                 | Command::ShowTrain { .. }
                 | Command::ShowBlock { .. }
+                | Command::ShowSwitches { .. }
         ) {
             self.unanswered.push(step);
         }
@@ -249,13 +262,13 @@ impl<'a> ProposalTracker<'a> {
                 if let Command::Lift { id } = command {
                     self.owners.remove(id);
                 }
-                let target = get_removal_target(command);
+                let target = get_target(command);
                 self.proposals.retain(|(other, dispatcher), _| {
                     let device = Device::Dispatcher(*dispatcher);
                     let names_lifted_closure = matches!((command, other), (Command::Lift { id }, Command::PermitPassage { closure, .. }) if *closure == Some(*id));
                     *other != command
                         && !names_lifted_closure
-                        && (target.is_none() || get_removal_target(other) != target)
+                        && (target.is_none() || get_target(other) != target)
                         && *command != Command::RevokeKeys { device }
                 });
             }

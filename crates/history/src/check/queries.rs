@@ -314,12 +314,26 @@ pub(super) fn check_result(check: &CommandCheck<'_>, tracker: &ProposalTracker<'
             true
         }
         (
+            Command::ShowSwitches { block },
+            CommandReply::Switches {
+                record,
+                controls_switches,
+            },
+        ) => {
+            check.check_switch_record(record);
+            let header = known_state.context.header;
+            record.block == *block
+                && *controls_switches == header.controls_switches(read_point.position.height)
+        }
+        (
             Command::Lift { .. }
             | Command::PermitOnSight { .. }
             | Command::PermitPassage { .. }
             | Command::Yield { .. }
             | Command::WithdrawYield { .. }
             | Command::NameTrain { .. }
+            | Command::MoveSwitch { .. }
+            | Command::ClampSwitch { .. }
             | Command::WithdrawOnSight { .. }
             | Command::BeginRemoval { .. }
             | Command::CompleteRemoval { .. }

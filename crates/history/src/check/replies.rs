@@ -316,11 +316,12 @@ impl ReplyCheck<'_> {
         }
     }
 
-    fn check_unconfirmed(&self, block: BlockId, detection: Detection) {
+    fn check_unconfirmed(&self, block: BlockId, detection: Detection, may_hide_clear: bool) {
         let observation = Observation {
             block,
             claim: Claim {
                 allows_unconfirmed: detection == Detection::Unknown,
+                clear_heights: may_hide_clear.then_some(0..=u64::MAX),
                 ..Claim::from_detections(&[])
             },
             promise: Promise::Freshness,
@@ -348,12 +349,19 @@ impl ReplyCheck<'_> {
                 .header
                 .layout
                 .segment_block(held.segment);
+            let switch_effects = self.find_switch_effects(block, held);
+            self.check_proof(block, held, switch_effects);
             if self.reply.is_unconfirmed(index) {
-                self.check_unconfirmed(block, held.detection);
+                self.check_unconfirmed(block, held.detection, switch_effects.may_hide_clear);
+            } else if switch_effects.may_hide_clear {
+                // A train that reads no `unconfirmed_mask` cannot tell the two causes apart.
+                let claim = Claim::from_detections(&[Detection::Clear, Detection::Unknown]);
+                self.check_claim(block, claim, Promise::Freshness, "said not to be occupied");
             } else {
                 known_state.check_detection(read_point, block, held.detection);
             }
             let mut passage = self.get_passage(block, Some(held));
+            passage.switch_effects = switch_effects;
             if held.detection == Detection::Occupied {
                 let is_permitted = self.is_permitted(block);
                 passage.may_have_permit_ceiling = is_permitted != Some(false);

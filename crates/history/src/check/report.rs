@@ -1,11 +1,11 @@
 //! The checker's result, and the collector of violations.
 
-use crate::Micros;
+use crate::{Header, Micros};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
 use std::sync::Mutex;
-use vumara_protocol::{DeviceClass, DeviceId, DeviceRoster};
+use vumara_protocol::{DeviceClass, DeviceId};
 
 /// What a violation breaks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -21,6 +21,8 @@ pub enum Promise {
     Order,
     /// Every answer reflects the sensor reports that are ordered before it.
     Freshness,
+    /// No switch is commanded under a train or its permission, and no train is permitted over an unproven one.
+    Switches,
     /// Nothing is granted or applied that the movement-authority rules forbid.
     Rules,
     /// Every refusal, restriction and short authority has its stated cause.
@@ -73,6 +75,9 @@ pub struct Statistics {
     pub recall_count: u64,
     /// Commands whose serial was certainly not that of the newest object.
     pub stale_serial_count: u64,
+    /// Answers that let a controller move a switch.
+    #[serde(default)]
+    pub switch_command_count: u64,
     /// The longest wait that overlaps no excluded interval.
     pub max_wait_us: Micros,
     /// The range of batch time minus receive time over all batches. It includes the longest delay.
@@ -95,6 +100,7 @@ impl Statistics {
             queued_block_count: self.queued_block_count + other.queued_block_count,
             recall_count: self.recall_count + other.recall_count,
             stale_serial_count: self.stale_serial_count + other.stale_serial_count,
+            switch_command_count: self.switch_command_count + other.switch_command_count,
             max_wait_us: self.max_wait_us.max(other.max_wait_us),
             batch_time_drift_ms: self.batch_time_drift_ms.max(other.batch_time_drift_ms),
         }
@@ -138,8 +144,10 @@ impl Subject {
         }
     }
 
-    fn describe(&self, roster: &DeviceRoster) -> String {
-        let mut text = match roster.classify_device(self.device) {
+    fn describe(&self, header: &Header) -> String {
+        let controlled_block = header.find_controlled_block(self.device);
+        let mut text = match header.roster.classify_device(self.device) {
+            _ if let Some(block) = controlled_block => format!("controller={}", block.0),
             Some(DeviceClass::Sensor(index)) => format!("sensor={index}"),
             Some(DeviceClass::Train(index)) => format!("train={index}"),
             Some(DeviceClass::Dispatcher(index)) => format!("dispatcher={index}"),
@@ -160,16 +168,16 @@ impl Subject {
 
 /// Collects violations from many threads. The result does not depend on their timing.
 pub(super) struct ViolationCollector {
-    roster: DeviceRoster,
+    header: Header,
     max_violation_count: usize,
     /// The total count and the listed violations of each promise.
     promises: Mutex<BTreeMap<Promise, (u64, BTreeSet<Violation>)>>,
 }
 
 impl ViolationCollector {
-    pub fn new(roster: DeviceRoster, max_violation_count: usize) -> Self {
+    pub fn new(header: &Header, max_violation_count: usize) -> Self {
         Self {
-            roster,
+            header: header.clone(),
             max_violation_count,
             promises: Mutex::default(),
         }
@@ -181,7 +189,7 @@ impl ViolationCollector {
             promise,
             height: subject.reception.map(|reception| reception.height),
             device: subject.device,
-            message: format!("{}: {reason}", subject.describe(&self.roster)),
+            message: format!("{}: {reason}", subject.describe(&self.header)),
         };
         self.add_violation(violation, 1);
     }

@@ -5,6 +5,7 @@ use super::position::{Position, Window};
 use super::report::Subject;
 use super::sessions::Chain;
 use super::steps::{STEP_MS, StepBounds};
+use super::switch_reports::ControllerStep;
 use super::{Context, MAX_LOGICAL_LEAD_MS, Promise};
 use crate::Micros;
 use rayon::prelude::*;
@@ -109,6 +110,17 @@ pub(super) struct ReadPoint {
     pub min_reference_height: u64,
     /// When the input was first sent at the earliest, or 0 if its answer shows no block as clear.
     pub earliest_sent_us: Micros,
+}
+
+impl ReadPoint {
+    /// Returns the point for what is judged at the batch's time, where any unexpired report is fresh.
+    pub fn to_batch_time(self) -> Self {
+        Self {
+            min_reference_height: 0,
+            earliest_sent_us: 0,
+            ..self
+        }
+    }
 }
 
 /// The detections that would explain an answer.
@@ -269,6 +281,27 @@ impl<'a> Sensors<'a> {
                         .max(*heights.start())
                         <= max_height.min(height.saturating_sub(1)).min(*heights.end())
                 })
+    }
+
+    /// Like [`Self::can_explain`], for a `Clear` with the date of the switch report of `step`.
+    pub fn can_explain_switch_report(
+        &self,
+        step: &ControllerStep,
+        read_point: &ReadPoint,
+        claim: &Claim,
+    ) -> bool {
+        let (height, is_answered) = (step.window.from.height, step.reply.is_some());
+        let record = Record {
+            index: height.saturating_mul(2),
+            reference_height: step.observation_height,
+            latest_sent_us: step.latest_sent_us,
+            base_distance: u32::from(!is_answered),
+            state: match is_answered && step.observation_height >= height {
+                true => State::Disturbed,
+                false => State::Clear,
+            },
+        };
+        self.can_explain(&[record], 0, read_point, claim)
     }
 
     /// Whether `claim` may hold for `block` at `read_point`.

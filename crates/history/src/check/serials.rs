@@ -183,6 +183,8 @@ impl<'a> SerialTracker<'a> {
             epoch: is_epoch_known
                 .then(|| self.context.find_recovery(height).map_or(0, |it| it.epoch)),
             numbers: match is_counted {
+                // Switch commands take serials too.
+                true if self.context.header.controls_switches(height) => count..=u64::MAX,
                 true => count..=count + self.unanswered_creation_count,
                 false => 0..=u64::MAX,
             },

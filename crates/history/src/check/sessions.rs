@@ -3,6 +3,7 @@
 use super::operations::{Operation, Response};
 use super::position::{Position, Window};
 use super::{Context, Promise, Statistics, deadline};
+use crate::Header;
 use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
 use vumara_authority::{BlockId, Command, CommandReply, Device, Encoding};
@@ -23,8 +24,8 @@ impl Revocations {
             else {
                 continue;
             };
-            let Some(device) =
-                classify_device(device).and_then(|it| context.header.roster.get_device_id(it))
+            let Some(device) = classify_device(context.header, device)
+                .and_then(|it| context.header.roster.get_device_id(it))
             else {
                 continue;
             };
@@ -86,12 +87,12 @@ fn collect_rotations(operations: &[Operation]) -> Rotations {
     rotations
 }
 
-pub(super) fn classify_device(device: Device) -> Option<DeviceClass> {
+pub(super) fn classify_device(header: &Header, device: Device) -> Option<DeviceClass> {
     match device {
         Device::Sensor(block) => Some(DeviceClass::Sensor(block.0)),
         Device::Train(train) => Some(DeviceClass::Train(train.0)),
         Device::Dispatcher(dispatcher) => Some(DeviceClass::Dispatcher(dispatcher.0)),
-        Device::Controller(_) => None,
+        Device::Controller(block) => header.find_controller(block),
     }
 }
 

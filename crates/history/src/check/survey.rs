@@ -102,7 +102,7 @@ impl Survey {
                 groups: (pass_count > 1)
                     .then(|| DeviceGroups::new(header))
                     .flatten(),
-                collector: ViolationCollector::new(header.roster, options.max_violation_count),
+                collector: ViolationCollector::new(header, options.max_violation_count),
             };
             let scans = (tasks.par_iter())
                 .map(|&(index, stream, chunks)| scanner.scan_chunks(index, stream, chunks));

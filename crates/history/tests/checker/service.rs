@@ -119,6 +119,8 @@ impl Service {
             },
             parameters,
             layout: configuration.layout.clone(),
+            controllers: Vec::new(),
+            first_controlled_height: None,
             guest_dispatchers: configuration.guest_dispatchers.clone(),
             starts_at_genesis: true,
             unrecorded_devices: Vec::new(),
