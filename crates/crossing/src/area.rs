@@ -94,7 +94,13 @@ impl AreaState {
 
     /// Whether a stop or a recall of this area rules out an extension in any area.
     pub(crate) fn bars_extension(&self) -> bool {
-        self.is_stopping() || self.is_recalled || self.iter_usable_blocks().any(|it| it.is_stopped)
+        self.is_stopping() || self.is_recalled
+    }
+
+    /// Whether a held block has a stop or an unproven switch. Only this area can tell which, and it
+    /// extends the path only in the latter case.
+    pub(crate) fn has_stopped_block(&self) -> bool {
+        self.iter_usable_blocks().any(|it| it.is_stopped)
     }
 
     /// Whether the train is known to hold exactly `path` here, and to have no ticket.

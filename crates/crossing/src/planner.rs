@@ -228,11 +228,9 @@ impl Planner {
             self.end_attempt();
             return Vec::from_iter(self.plan_refused_move(now_us, is_renewal));
         }
-        let stretch = if self.areas.iter().any(AreaState::bars_extension) {
-            Stretch::default()
-        } else {
-            find_stretch(&self.areas, &self.path, marks)
-        };
+        let stretch = Some(find_stretch(&self.areas, &self.path, marks))
+            .filter(|stretch| !self.is_stretch_barred(stretch))
+            .unwrap_or_default();
         let is_new_stretch = stretch.parts != self.parts;
         if is_new_stretch {
             self.end_attempt();
@@ -260,6 +258,13 @@ impl Planner {
             }
         }
         requests
+    }
+
+    fn is_stretch_barred(&self, stretch: &Stretch) -> bool {
+        (0..).map(AreaId).zip(&self.areas).any(|(area, state)| {
+            let has_foreign_part = stretch.parts.iter().any(|part| part.area != area);
+            state.bars_extension() || (has_foreign_part && state.has_stopped_block())
+        })
     }
 
     /// Returns whether the path is not empty, and no area has shown a segment of it as held.

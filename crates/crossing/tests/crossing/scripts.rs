@@ -1,7 +1,7 @@
 //! Scripted crossings on a line, whose block `i` lies between the boundaries `i` and `i + 1`.
 
 use vumara_authority::{
-    Command, Outcome, Request, RequestRefusal, Restriction, RestrictionId, TrainId,
+    BlockId, Command, Outcome, Request, RequestRefusal, Restriction, RestrictionId, TrainId,
 };
 use vumara_layout::AreaId;
 
@@ -17,10 +17,15 @@ const LIFT: Command = Command::Lift {
 
 /// Returns a line whose blocks lie in `areas`, with train 0 registered in block 0.
 fn start_line(areas: &[u32]) -> World {
+    start_line_with(areas, |_| {})
+}
+
+fn start_line_with(areas: &[u32], configure: impl FnOnce(&mut World)) -> World {
     let blocks = (0..)
         .zip(areas)
         .map(|(it, &area)| (area, vec![(it, it + 1)]));
     let mut world = World::new(&Vec::from_iter(blocks), 2);
+    configure(&mut world);
     world.register(0, &world.build_path(0..=1));
     world
 }
@@ -286,4 +291,44 @@ fn path_in_an_area_that_has_not_answered_releases_nothing() {
     world.restart_train(0);
     assert_eq!(run_move(&mut world, 0, 0..=1, 2..=4, u64::MAX), 0);
     assert_eq!(world.count_held_blocks(0), [2, 0]);
+}
+
+#[test]
+fn proof_of_a_switch_beyond_a_border_permits_the_train_in_one_round() {
+    for marks in [u64::MAX, 1 << 4] {
+        let mut world = start_line_with(&[0, 0, 1, 1, 1], |it| it.add_switch(1, BlockId(1)));
+        assert_eq!(run_move(&mut world, 0, 0..=1, 0..=5, marks), 3);
+        assert_eq!(world.count_held_blocks(0), [2, 3]);
+        world.prove_switch(1, BlockId(1));
+        // The first step delivers the notification.
+        world.run_steps(2);
+        assert_eq!(world.list_permitted_segments(0).len(), 5);
+    }
+}
+
+#[test]
+fn unproven_switch_delays_an_extension_only_in_other_areas_and_until_its_proof() {
+    let mut world = start_line_with(&[0, 0, 0, 0, 1], |it| it.add_switch(0, BlockId(1)));
+    assert_eq!(run_move(&mut world, 0, 0..=1, 0..=2, u64::MAX), 1);
+    assert_eq!(run_move(&mut world, 0, 0..=1, 0..=5, u64::MAX), 1);
+    assert_eq!(world.count_held_blocks(0), [4, 0]);
+    world.prove_switch(0, BlockId(1));
+    world.run_steps(2);
+    assert_eq!(world.list_permitted_segments(0).len(), 4);
+    world.run_steps(1);
+    assert_eq!(world.list_permitted_segments(0).len(), 5);
+}
+
+#[test]
+fn stop_of_a_held_block_rules_out_an_extension_in_any_area() {
+    for areas in [[0, 0, 0, 1], [0, 0, 1, 1]] {
+        let mut world = start_line(&areas);
+        assert_eq!(run_move(&mut world, 0, 0..=1, 0..=2, u64::MAX), 2);
+        let (id, blocks) = (RestrictionId(0), vec![BlockId(1)]);
+        let restriction = Restriction::StopBlocks { blocks };
+        world.send_command(0, &Command::Impose { id, restriction });
+        world.run_steps(2);
+        assert_eq!(run_move(&mut world, 0, 0..=1, 0..=4, u64::MAX), 1);
+        assert_eq!(world.count_held_blocks(0), [2, 0]);
+    }
 }

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use vumara_authority::*;
-use vumara_conformance::fixture::add_borders;
+use vumara_conformance::fixture::{add_borders, add_details};
 use vumara_crossing::{AreaPermission, Planner};
-use vumara_layout::{AreaId, NetworkSegment};
+use vumara_layout::{AreaId, BlockDetails, LinkDetails, NetworkSegment, Switch};
 
 pub const STEP_MS: u64 = 50;
 pub const LIFETIME_MS: u64 = 20_000;
@@ -200,6 +200,58 @@ impl World {
             .monitor
             .check_request(train, self.time_ms, request, &reply))
         .unwrap();
+    }
+
+    /// Turns on switch control in `area`, before its first input. `block` gets a switch, which its only
+    /// link needs in position 0.
+    pub fn add_switch(&mut self, area: usize, block: BlockId) {
+        let area = &mut self.areas[area];
+        let details = BlockDetails {
+            switches: vec![Switch {
+                name: "S1".into(),
+                positions: vec!["normal".into(), "reverse".into()],
+            }],
+            links: vec![LinkDetails {
+                switch_positions: vec![SwitchPosition {
+                    switch_index: 0,
+                    position_index: 0,
+                }],
+                ..LinkDetails::default()
+            }],
+        };
+        let layout = add_details(&area.configuration.layout, |it| match it == block {
+            true => details.clone(),
+            false => BlockDetails::default(),
+        });
+        (
+            area.configuration.layout,
+            area.configuration.controls_switches,
+        ) = (Arc::new(layout), true);
+        let genesis = Snapshot::genesis(&area.configuration);
+        area.authority = vumara_conformance::model::restore(&area.configuration, &genesis);
+        area.monitor = SafetyMonitor::restore(&area.configuration, &genesis);
+    }
+
+    /// Lets the controller of `block` execute its command and report position 0, which notifies the trains.
+    pub fn prove_switch(&mut self, area: usize, block: BlockId) {
+        let (area, mut executed_serial) = (&mut self.areas[area], None);
+        let header = SwitchReportHeader {
+            block,
+            timestamp_ms: self.time_ms,
+            detection_timestamp_ms: self.time_ms,
+        };
+        for detection in [SwitchDetection::Undetected, SwitchDetection::Position(0)] {
+            let report = SwitchReport {
+                detections: vec![detection],
+                executed_serial,
+            };
+            let reply = area.authority.apply_switch_report(&header, &report);
+            (area.monitor.check_switch_report(&header, &report, &reply)).unwrap();
+            if let SwitchReply::Execute(command) = reply {
+                executed_serial = Some(command.serial);
+            }
+        }
+        area.has_released = true;
     }
 
     pub fn export_snapshot(&self, area: usize) -> Snapshot {
