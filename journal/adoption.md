@@ -27,8 +27,8 @@ Without the repeated request, `crossing/tests/crossing/recoveries.rs` strands a 
 
 ## Not done
 
-- A command that an idle console sends before it has noticed the recovery fails as "may have executed", although it reached no replica of the old
-  epoch. The client cannot tell that from a cut-off site that received it. Queries are repeated, and a stop must be sent again.
+- A command that a console sends on a connection whose end it cannot see, as after a power loss, fails as "may have executed". The client cannot tell that from a cut-off site that
+  received it. The blocking Rust client replaces closed connections first. Keeping unsent commands across an adoption was rejected: one that was decided before the recovery could lift its hold.
 - If a liar serves only an intermediate manifest, and none of that epoch's addresses has survived, the device needs a cluster file.
 
 ## Measurement

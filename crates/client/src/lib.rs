@@ -12,6 +12,7 @@ mod connections;
 mod console;
 mod controller;
 mod device_table;
+mod distance;
 mod endpoint;
 mod event;
 mod heights;

@@ -180,16 +180,20 @@ impl SignedDevice {
         }
     }
 
-    pub(crate) fn send_payload(
+    /// Sends the command in `payload`, which the application passed at `called_us`.
+    pub(crate) fn send_command(
         &mut self,
         now: Micros,
+        called_us: Micros,
         payload: Vec<u8>,
         outbox: &mut Outbox,
     ) -> Ticket {
-        if !self.is_train() {
-            let date = (self.fixed_date).unwrap_or(CommandDate::new(now, now, &outbox.heights));
-            self.command_date = date.adapt_to_command(&payload);
-        }
+        let date = (self.fixed_date).unwrap_or(CommandDate::new(now, called_us, &outbox.heights));
+        self.command_date = date.adapt_to_command(&payload);
+        self.send_payload(now, payload, outbox)
+    }
+
+    fn send_payload(&mut self, now: Micros, payload: Vec<u8>, outbox: &mut Outbox) -> Ticket {
         self.deferred_payload = Some(payload);
         self.last_ticket.advance();
         self.session.skip_number_query();

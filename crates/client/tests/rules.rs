@@ -308,3 +308,36 @@ fn invalid_calls_are_refused_and_change_nothing() {
     assert_eq!(result, Err(UsageError::PayloadTooLong(813, 512)));
     assert_eq!(list_permitted_segments(&mock, train, &[0]), [0, 2]);
 }
+
+#[test]
+fn permitted_distance_runs_from_the_front_to_the_first_block_that_is_not_permitted() {
+    let layout = vumara_authority::Layout::straight_line(4);
+    let length_m = f64::from(layout.block_length_m(vumara_authority::BlockId(0)));
+    let mut mock = MockCluster::new();
+    let train = mock.add_train(0);
+    mock.request_path(train, &[0, 2, 4, 6]);
+    let mut reply = create_grant(&[0, 2, 4, 6]);
+    reply.authority[3].is_stopped = true;
+    mock.answer_last_input(&reply);
+    let get_distance_m = |now, occupied: &[u32], offset_m| {
+        let is_occupying = |it: vumara_authority::SegmentId| occupied.contains(&it.0);
+        (mock.client).get_permitted_distance_m(now, train, &layout, is_occupying, offset_m)
+    };
+    for (occupied, offset_m, expected_m) in [
+        (&[0][..], 10.0, 3.0 * length_m - 10.0),
+        (&[0, 2], 10.0, 2.0 * length_m - 10.0),
+        (&[4], -10.0, length_m),
+        (&[4], length_m + 1.0, 0.0),
+        (&[4], f64::NAN, 0.0),
+        (&[4, 6], 0.0, 0.0),
+        (&[], 0.0, 0.0),
+    ] {
+        assert_eq!(
+            get_distance_m(mock.now, occupied, offset_m),
+            expected_m,
+            "occupied={occupied:?}"
+        );
+    }
+    let lapsed_us = mock.client.get_permission_deadline(train);
+    assert_eq!(get_distance_m(lapsed_us, &[0], 0.0), 0.0);
+}

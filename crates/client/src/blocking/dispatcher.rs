@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vumara_authority::{Command, CommandReply, Detection};
+use vumara_authority::{Command, CommandReply, Detection, Encoding};
 use vumara_change::{ClusterCommand, ClusterReply, Link};
 use vumara_protocol::{DeviceKeys, SignedStatement};
 
@@ -88,10 +88,31 @@ impl DispatcherClient {
         command: &Command,
         timeout: Duration,
     ) -> Result<Certified<CommandReply>, ClientError> {
-        let client = &mut self.driver.client;
-        let ticket = client.send_command(read_monotonic_us(), self.dispatcher, command)?;
+        let (ticket, deadline) = self.queue_command(command, timeout)?;
         self.early_query = None;
-        self.wait_for_reply(ticket, timeout)
+        self.wait_for_reply(ticket, deadline, timeout)
+    }
+
+    /// An idle client first replaces the connections that have ended. It thereby adopts a recovery that
+    /// preceded this call, which would otherwise abandon `command`. Returns the ticket, and the end of `timeout`.
+    fn queue_command(
+        &mut self,
+        command: &impl Encoding,
+        timeout: Duration,
+    ) -> Result<(Ticket, Micros), ClientError> {
+        let (called_us, driver) = (read_monotonic_us(), &mut self.driver);
+        let deadline = compute_deadline(timeout);
+        if !driver.client.has_pending_command(self.dispatcher) {
+            // The first round reads a connection's last bytes, and the second its end.
+            (0..2).try_for_each(|_| driver.run_once(0))?;
+            while driver.count_connected_replicas() == 0 && read_monotonic_us() < deadline {
+                driver.run_once(deadline)?;
+            }
+        }
+        let now = read_monotonic_us();
+        let ticket =
+            (driver.client).send_dispatcher_input(now, called_us, self.dispatcher, command)?;
+        Ok((ticket, deadline))
     }
 
     fn execute_command(
@@ -101,12 +122,12 @@ impl DispatcherClient {
         timeout: Duration,
     ) -> Result<Certified<CommandReply>, ClientError> {
         let send = |console: &mut Self| {
-            let (now, client) = (read_monotonic_us(), &mut console.driver.client);
-            let ticket = client.send_command(now, console.dispatcher, command)?;
+            let (ticket, deadline) = console.queue_command(command, timeout)?;
+            let (now, client) = (read_monotonic_us(), &console.driver.client);
             let is_early_query =
                 client.is_warming_up(now) && now < called_us + client.get_heights().span_us;
             console.early_query = is_early_query.then(|| (command.clone(), called_us));
-            console.wait_for_reply(ticket, timeout)
+            console.wait_for_reply(ticket, deadline, timeout)
         };
         self.repeat_while_warming_up(timeout, send, may_lack_reports)
     }
@@ -140,9 +161,8 @@ impl DispatcherClient {
         command: &ClusterCommand,
         timeout: Duration,
     ) -> Result<Certified<ClusterReply>, ClientError> {
-        let client = &mut self.driver.client;
-        let ticket = client.send_cluster_command(read_monotonic_us(), self.dispatcher, command)?;
-        self.driver.wait_for_reply(ticket, timeout)
+        let (ticket, deadline) = self.queue_command(command, timeout)?;
+        self.driver.wait_for_reply(ticket, deadline, timeout)
     }
 
     /// Returns the client's epoch, which rises when it adopts a recovery.
@@ -184,7 +204,7 @@ impl DispatcherClient {
         let Some(ticket) = self.unanswered_ticket else {
             return Ok(None);
         };
-        let answer = self.wait_for_reply(ticket, timeout)?;
+        let answer = self.wait_for_reply(ticket, compute_deadline(timeout), timeout)?;
         match self.early_query.take() {
             Some((query, called_us)) if may_lack_reports(&answer.reply) => {
                 self.execute_command(&query, called_us, timeout)
@@ -197,9 +217,10 @@ impl DispatcherClient {
     fn wait_for_reply(
         &mut self,
         ticket: Ticket,
+        deadline: Micros,
         timeout: Duration,
     ) -> Result<Certified<CommandReply>, ClientError> {
-        let result = self.driver.wait_for_reply(ticket, timeout);
+        let result = self.driver.wait_for_reply(ticket, deadline, timeout);
         let is_pending = self.driver.client.has_pending_command(self.dispatcher);
         self.unanswered_ticket = is_pending.then_some(ticket);
         result

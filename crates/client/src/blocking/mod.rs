@@ -223,14 +223,18 @@ impl Driver {
         self.link_store.save_links(&self.client)
     }
 
+    fn count_connected_replicas(&self) -> usize {
+        let statuses = self.client.get_replica_statuses().iter();
+        statuses.filter(|it| it.connected_count > 0).count()
+    }
+
     /// Follows the chain until the roster has `device`, which a change may have added after the
     /// cluster file was copied. If the cluster has no such change, adding the device fails.
     fn wait_for_roster(&mut self, device: DeviceId, timeout: Duration) -> Result<(), ClientError> {
         let deadline = compute_deadline(timeout);
         while (self.client.get_cluster().roster.classify_device(device)).is_none() {
             if read_monotonic_us() >= deadline {
-                let statuses = self.client.get_replica_statuses().iter();
-                if statuses.filter(|it| it.connected_count > 0).count() < MATCH_QUORUM {
+                if self.count_connected_replicas() < MATCH_QUORUM {
                     return Err(create_timeout_error(&self.client, timeout));
                 }
                 break;
@@ -246,13 +250,14 @@ impl Driver {
         })
     }
 
-    /// Waits for the answer to `expected_ticket` of the only device. A retried open is skipped.
+    /// Waits for the answer to `expected_ticket` of the only device, until the `deadline` at which
+    /// `timeout` ends. A retried open is skipped.
     fn wait_for_certificate(
         &mut self,
         expected_ticket: Ticket,
+        deadline: Micros,
         timeout: Duration,
     ) -> Result<AnswerCertificate, ClientError> {
-        let deadline = compute_deadline(timeout);
         if self.check_device().is_err() {
             // A link or a manifest may reopen the session.
             self.run_once(0)?;
@@ -293,15 +298,17 @@ impl Driver {
     ) -> Result<(), ClientError> {
         self.device = Some((id, device));
         self.client.open_session(read_monotonic_us(), device);
-        self.wait_for_certificate(Ticket::OPEN, timeout).map(drop)
+        self.wait_for_certificate(Ticket::OPEN, compute_deadline(timeout), timeout)
+            .map(drop)
     }
 
     fn wait_for_reply<T: Encoding>(
         &mut self,
         ticket: Ticket,
+        deadline: Micros,
         timeout: Duration,
     ) -> Result<Certified<T>, ClientError> {
-        let certificate = self.wait_for_certificate(ticket, timeout)?;
+        let certificate = self.wait_for_certificate(ticket, deadline, timeout)?;
         Ok(Certified {
             reply: T::decode(&certificate.answer.decision)?,
             certificate,

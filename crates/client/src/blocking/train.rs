@@ -42,7 +42,8 @@ impl TrainClient {
             .driver
             .client
             .send_request(read_monotonic_us(), self.train, request)?;
-        self.driver.wait_for_reply(ticket, timeout)
+        self.driver
+            .wait_for_reply(ticket, compute_deadline(timeout), timeout)
     }
 
     /// Serves the connections for `duration`, and repeats the last request whenever the cluster has
@@ -90,5 +91,16 @@ impl TrainClient {
         self.driver
             .client
             .get_permitted_blocks(read_monotonic_us(), self.train, is_occupying)
+    }
+
+    /// Returns [`Client::get_permitted_distance_m`](crate::Client::get_permitted_distance_m) at the current time.
+    pub fn get_permitted_distance_m(
+        &self,
+        layout: &Layout,
+        is_occupying: impl Fn(SegmentId) -> bool,
+        front_offset_m: f64,
+    ) -> f64 {
+        let (now, client) = (read_monotonic_us(), &self.driver.client);
+        client.get_permitted_distance_m(now, self.train, layout, is_occupying, front_offset_m)
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand::rngs::ChaCha20Rng;
 use vumara_authority::{
-    Command, Encoding, HeldBlock, Parameters, Request, SegmentId, SensorState, TrainReply,
+    Command, Encoding, HeldBlock, Layout, Parameters, Request, SegmentId, SensorState, TrainReply,
 };
 use vumara_change::{ClusterCommand, Link, SignedLink};
 use vumara_protocol::prefetch::prefetch_item;
@@ -20,6 +20,7 @@ use crate::command_date::CommandDate;
 use crate::connections::Connections;
 use crate::controller::Controller;
 use crate::device_table::DeviceTable;
+use crate::distance::compute_distance_m;
 use crate::heights::CertifiedHeights;
 use crate::sensor::{self, Sensor};
 use crate::session::{Outbox, ProbeBudget};
@@ -414,7 +415,7 @@ impl Client {
         dispatcher: DispatcherHandle,
         command: &Command,
     ) -> Result<Ticket, UsageError> {
-        self.send_dispatcher_input(now, dispatcher, command)
+        self.send_dispatcher_input(now, now, dispatcher, command)
     }
 
     /// Like [`Self::send_command`], for a command about the cluster itself.
@@ -424,7 +425,7 @@ impl Client {
         dispatcher: DispatcherHandle,
         command: &ClusterCommand,
     ) -> Result<Ticket, UsageError> {
-        self.send_dispatcher_input(now, dispatcher, command)
+        self.send_dispatcher_input(now, now, dispatcher, command)
     }
 
     /// Lets all later commands of `dispatcher` count as called at `decided_us`, so that the time since
@@ -439,9 +440,11 @@ impl Client {
             decided_us.map(|decided_us| CommandDate::new(now, decided_us, &self.outbox.heights));
     }
 
-    fn send_dispatcher_input(
+    /// Sends `command`, which the application passed at `called_us`.
+    pub(crate) fn send_dispatcher_input(
         &mut self,
         now: Micros,
+        called_us: Micros,
         dispatcher: DispatcherHandle,
         command: &impl Encoding,
     ) -> Result<Ticket, UsageError> {
@@ -452,7 +455,7 @@ impl Client {
                 dispatcher.session.keys.device,
             ));
         }
-        Ok(dispatcher.send_payload(now, payload, &mut self.outbox))
+        Ok(dispatcher.send_command(now, called_us, payload, &mut self.outbox))
     }
 
     /// Returns the last reply that `train` accepted. It is no permission to move.
@@ -475,6 +478,28 @@ impl Client {
         self.trains[train.0 as usize]
             .permission
             .get_permitted_blocks(now, is_occupying)
+    }
+
+    /// Returns the metres from the front of `train` to the exit of the last of
+    /// [`Self::get_permitted_blocks`], or 0 if there are none. The front is `front_offset_m` past the
+    /// entry of its block. The permission counts up to the first segment that `layout` lacks.
+    pub fn get_permitted_distance_m(
+        &self,
+        now: Micros,
+        train: TrainHandle,
+        layout: &Layout,
+        is_occupying: impl Fn(SegmentId) -> bool,
+        front_offset_m: f64,
+    ) -> f64 {
+        let blocks = self.get_permitted_blocks(now, train, &is_occupying).iter();
+        let segments = blocks.map(|held| held.segment);
+        let lengths = (segments.take_while(|&it| layout.contains_segment(it))).map(|it| {
+            (
+                is_occupying(it),
+                layout.block_length_m(layout.segment_block(it)),
+            )
+        });
+        compute_distance_m(lengths, front_offset_m)
     }
 
     /// Returns when the permission of `train` lapses unless an accepted request renews it.

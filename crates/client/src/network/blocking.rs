@@ -294,4 +294,14 @@ impl NetworkTrainClient {
     ) -> Vec<PermittedBlock> {
         (self.client).get_permitted_blocks(read_monotonic_us(), self.train, is_occupying)
     }
+
+    /// Returns [`NetworkClient::get_permitted_distance_m`] at the current time.
+    pub fn get_permitted_distance_m(
+        &self,
+        is_occupying: impl Fn(NetworkSegment) -> bool,
+        front_offset_m: f64,
+    ) -> f64 {
+        let now = read_monotonic_us();
+        (self.client).get_permitted_distance_m(now, self.train, is_occupying, front_offset_m)
+    }
 }

@@ -25,6 +25,7 @@ pub use self::location::{Holding, is_train_confined};
 pub use self::request::{NetworkClientError, NetworkRequest};
 use self::train::{AreaSession, NetworkTrain};
 use crate::blocking::check_session;
+use crate::distance::compute_distance_m;
 use crate::{
     Client, ClientError, DeviceHandle, Event, GroupId, Micros, SessionStatus, Ticket, TrainHandle,
     UsageError,
@@ -328,6 +329,25 @@ impl NetworkClient {
                 is_ahead,
             )
         })
+    }
+
+    /// Returns the metres from the front of `train` to the exit of the last of
+    /// [`Self::get_permitted_blocks`], or 0 if there are none. The front is `front_offset_m` past the
+    /// entry of its block.
+    pub fn get_permitted_distance_m(
+        &self,
+        now: Micros,
+        train: NetworkTrainHandle,
+        is_occupying: impl Fn(NetworkSegment) -> bool,
+        front_offset_m: f64,
+    ) -> f64 {
+        let blocks = self.get_permitted_blocks(now, train, &is_occupying);
+        let lengths = blocks.iter().map(|&PermittedBlock { area, held }| {
+            let layout = self.network.area_layout(area);
+            let length_m = layout.block_length_m(layout.segment_block(held.segment));
+            (is_occupying((area, held.segment).into()), length_m)
+        });
+        compute_distance_m(lengths, front_offset_m)
     }
 
     /// Returns the last reply of `area` that `train` accepted. It is no permission to move.
