@@ -54,8 +54,10 @@ class Script:
         certify_input(self.trains[area], outcome=SessionOutcome.SESSION_MISMATCH, session=0)
         self.certify_reply(area, Described(), segments)
 
-    def certify_reply(self, area, outcome, segments, stop_order=None, sent=None):
-        blocks = tuple(HeldBlock(each, Detection.CLEAR, None, False, False) for each in segments)
+    def certify_reply(self, area, outcome, segments, stop_order=None, sent=None, is_stopped=False):
+        blocks = tuple(
+            HeldBlock(each, Detection.CLEAR, None, is_stopped, False) for each in segments
+        )
         self.height += 1
         decision = encode_value(TrainReply, TrainReply(outcome, False, stop_order, blocks))
         # The mock replicas sign for one `cluster_id`, so the areas differ only for the planner.
@@ -325,4 +327,14 @@ def test_path_in_an_area_that_has_not_answered_releases_nothing(far_segments, ex
     script.planner.request_path(PATH[2:4], [1])
     assert script.get_requests() == [None, None]
     script.open_session(1, far_segments)
+    assert script.get_requests() == expected
+
+
+@pytest.mark.parametrize(
+    ("mark", "expected"), [(1, [Enter((0, 2), 2), None]), (3, [Enter((0,), 0), None])]
+)
+def test_stopped_block_prevents_only_a_stretch_with_a_part_in_another_area(script, mark, expected):
+    script.planner.request_path(PATH[:1], [])
+    script.accept_request(0, is_stopped=True)
+    script.planner.request_path(PATH, [mark])
     assert script.get_requests() == expected

@@ -78,12 +78,17 @@ class _Area:
 
     @property
     def forbids_extension(self) -> bool:
-        """Whether it shows a stop, a recall or a stopped block."""
+        """Whether it shows a stop or a recall."""
         reply = self.train.reply
         if reply is None:
             return self.has_restored_stop
-        has_stopped_block = any(block.is_stopped for block in reply.authority)
-        return self.is_stopping or has_stopped_block or reply.recalled_block is not None
+        return self.is_stopping or reply.recalled_block is not None
+
+    @property
+    def has_stopped_block(self) -> bool:
+        """Whether it shows a stopped block, of which the other areas know nothing."""
+        reply = self.train.reply
+        return reply is not None and any(block.is_stopped for block in reply.authority)
 
     def get_detection(self, segment: int) -> Detection:
         """Return the detection of a held segment."""
@@ -281,6 +286,10 @@ class Planner:
         parts: Parts = {}
         for index in takewhile(lambda index: index <= end, missing):
             parts.setdefault(self.path[index][0], []).append(index)
+        if any(
+            area.has_stopped_block and parts.keys() - {index} for index, area in self._areas.items()
+        ):
+            return {}
         # An application that has stopped requesting gets no more track.
         return parts if all(self._areas[area].train.has_lease for area in parts) else {}
 
