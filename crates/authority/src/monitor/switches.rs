@@ -49,6 +49,12 @@ impl SafetyMonitor {
                 date_ms: header.timestamp_ms.min(time_ms),
                 detections: report.detections.clone(),
             });
+        if is_matching {
+            entry.clamps.retain(|clamp| {
+                !matches!(report.detections[usize::from(clamp.switch_index)],
+                    SwitchDetection::Position(index) if index != clamp.position_index)
+            });
+        }
         if is_matching && report.executed_serial >= entry.outstanding_serial {
             entry.outstanding_serial = None;
         }

@@ -12,6 +12,9 @@ pub(super) const SITUATIONS: &[&str] = &[
     "31: command executed",
     "31: command deferred by a withholding",
     "31: command without positions",
+    "31: deferred command whose positions are shown",
+    "31: clamp contradicted",
+    "32: release that cancels a command",
     "32: grant that moves a switch",
     "32: grant that replaces a command",
     "32: grant that needs no command",
@@ -46,6 +49,15 @@ impl Coverage {
             matches!(reply, SwitchReply::Execute(it) if it.positions.is_empty()),
             "31: command without positions",
         );
+        let (earlier, record) = (
+            before.get_switch_record(block),
+            after.get_switch_record(block),
+        );
+        self.count_if(
+            matches!(reply, SwitchReply::Execute(it) if Some(it) != record.command.as_ref()),
+            "31: deferred command whose positions are shown",
+        );
+        self.count_if(earlier.clamps != record.clamps, "31: clamp contradicted");
     }
 
     /// Records what happened between `before` and `after`, in a request of `train`.
@@ -63,6 +75,14 @@ impl Coverage {
             "34: switch clamped in another position",
         );
         let layout = &after.configuration.layout;
+        for &segment in &before.get_train(train).path {
+            let block = before.get_block(segment);
+            self.count_if(
+                !after.is_in_path(train, block)
+                    && before.get_switch_record(block) != after.get_switch_record(block),
+                "32: release that cancels a command",
+            );
+        }
         for held in &reply.authority {
             let line_speed_kmh = layout.segment_line_speed_kmh(held.segment);
             self.count_if(

@@ -488,7 +488,17 @@ fn is_deleted_by(proposal: &Proposal, command: &Command) -> bool {
         | Command::ReinstateTrain { train } => Some(train),
         _ => None,
     };
+    let get_clamped_switch = |command: &Command| match *command {
+        Command::ClampSwitch {
+            block,
+            switch_index,
+            ..
+        } => Some((block, switch_index)),
+        _ => None,
+    };
     proposal.command == *command
+        || get_clamped_switch(command)
+            .is_some_and(|switch| get_clamped_switch(&proposal.command) == Some(switch))
         || matches!(proposal.command, Command::PermitPassage { closure: Some(id), .. } if *command == Command::Lift { id })
         || get_removed_train(command)
             .is_some_and(|train| get_removed_train(&proposal.command) == Some(train))

@@ -265,6 +265,7 @@ impl Model {
                     released_at_ms: self.state.batch_time_ms,
                 });
                 releases.sort_by_key(|release| release.block);
+                self.cancel_movements(block);
             }
         }
         self.complete_handovers(train);

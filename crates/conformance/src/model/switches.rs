@@ -93,10 +93,12 @@ impl Model {
         }
     }
 
-    /// Rule 32, as a registration takes `block`.
+    /// Rule 32, as `block` is released or a registration takes it.
     pub(super) fn cancel_movements(&mut self, block: BlockId) {
-        if self.get_switch_record(block).command.is_some() {
-            self.issue_switch_command(block, Vec::new());
+        let mut record = self.get_switch_record(block);
+        if let Some(command) = &mut record.command {
+            command.positions.clear();
+            self.store_switch_record(record);
         }
     }
 
@@ -149,18 +151,30 @@ impl Model {
                 detections: report.detections.clone(),
             });
         (record.command).take_if(|it| is_matching && Some(it.serial) == report.executed_serial);
+        let get_detection = |it: &SwitchPosition| report.detections[usize::from(it.switch_index)];
+        let is_shown =
+            |it: &SwitchPosition| get_detection(it) == SwitchDetection::Position(it.position_index);
+        record.clamps.retain(|it| {
+            !is_matching
+                || is_shown(it)
+                || !matches!(get_detection(it), SwitchDetection::Position(_))
+        });
         self.store_switch_record(record.clone());
-        let is_trailed = |position: &SwitchPosition| {
-            report.detections[usize::from(position.switch_index)] == SwitchDetection::Trailed
-        };
+        let is_trailed = |it: &SwitchPosition| get_detection(it) == SwitchDetection::Trailed;
         match record.command {
             _ if !is_matching => SwitchReply::Mismatch,
             None => SwitchReply::Idle,
             Some(command)
-                if command.positions.is_empty()
-                    || (self.is_vacant(header) && !command.positions.iter().any(is_trailed)) =>
+                if self.is_vacant(header) && !command.positions.iter().any(is_trailed) =>
             {
                 SwitchReply::Execute(command)
+            }
+            Some(command) if command.positions.iter().all(is_shown) => {
+                let positions = Vec::new();
+                SwitchReply::Execute(SwitchCommand {
+                    positions,
+                    ..command
+                })
             }
             Some(_) => SwitchReply::Deferred,
         }

@@ -142,6 +142,10 @@ macro_rules! for_all_vectors {
             old_proof_is_unconfirmed
             clamp_replaces_the_detection
             control_begins_without_a_movement
+            contradicted_clamp_is_deleted
+            clamp_deletes_the_proposals_for_its_switch
+            release_cancels_a_movement
+            deferred_command_ends_if_its_positions_are_shown
             recovery_renumbers_switch_commands
             cambrian_restart_keeps_restrictions
             hong_kong_failover_keeps_crossing_conflicts

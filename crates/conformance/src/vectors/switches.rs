@@ -256,7 +256,7 @@ pub fn old_proof_is_unconfirmed(subject: Subject) {
     assert!(is_stopped_before(&mut fixture, 2));
 }
 
-/// Rule 34: trains pass a clamped switch slowly and in its position, unless a report contradicts it.
+/// Rule 34: trains pass a clamped switch slowly and in its position.
 pub fn clamp_replaces_the_detection(subject: Subject) {
     let mut fixture = start_junction(subject);
     report_switch(&mut fixture, Undetected, None);
@@ -265,14 +265,62 @@ pub fn clamp_replaces_the_detection(subject: Subject) {
     expect_command(&mut fixture, Undetected, &[]);
     let held = fixture.expect_grant(0, &[0, 4]).authority[1];
     assert_eq!((held.is_stopped, held.speed_limit_kmh), (false, Some(20)));
-    report_switch(&mut fixture, Position(0), None);
-    assert!(is_stopped_before(&mut fixture, 4));
     release_junction(&mut fixture);
     fixture.expect_move(0, &[0, 2], 1, obstruct_by_train(1, TrainId::CLAMP.0));
     fixture.expect_command_refusal(0, &build_switch_move(0), Refusal::SwitchClamped);
     fixture.confirm_command(&build_clamp(None));
     assert!(is_stopped_before(&mut fixture, 2));
     expect_command(&mut fixture, Position(0), &[0]);
+}
+
+/// Rule 31: a report that contradicts a clamp stops trains also after it has expired.
+pub fn contradicted_clamp_is_deleted(subject: Subject) {
+    let mut fixture = start_junction(subject);
+    fixture.confirm_command(&build_clamp(Some(1)));
+    assert!(is_stopped_before(&mut fixture, 4));
+    for detection in [Position(1), Trailed, Undetected] {
+        report_switch(&mut fixture, detection, None);
+        assert!(!is_stopped_before(&mut fixture, 4));
+    }
+    report_switch(&mut fixture, Position(0), None);
+    assert!(is_stopped_before(&mut fixture, 4));
+    fixture.advance_time(6_001);
+    fixture.report([1], Clear);
+    assert!(is_stopped_before(&mut fixture, 4));
+}
+
+/// Rule 34: a delayed confirmation cannot restore a clamp that has been removed.
+pub fn clamp_deletes_the_proposals_for_its_switch(subject: Subject) {
+    let mut fixture = start_junction(subject);
+    fixture.send_command(0, &build_clamp(Some(0)));
+    fixture.send_command(0, &build_switch_move(1));
+    fixture.confirm_command(&build_clamp(None));
+    let proposals = fixture.export_snapshot().proposals;
+    let commands = Vec::from_iter(proposals.into_iter().map(|it| it.command));
+    assert_eq!(commands, [build_switch_move(1)]);
+}
+
+/// Rule 32: the command of a grant moves nothing once the block is released.
+pub fn release_cancels_a_movement(subject: Subject) {
+    let mut fixture = start_junction(subject);
+    fixture.expect_grant(0, &[0, 4]);
+    let serial = expect_command(&mut fixture, Position(0), &[1]);
+    release_junction(&mut fixture);
+    assert_eq!(expect_command(&mut fixture, Position(0), &[]), serial);
+}
+
+/// Rule 31: a switch that lies right is proven in an occupied block, without a movement.
+pub fn deferred_command_ends_if_its_positions_are_shown(subject: Subject) {
+    let mut fixture = start_junction(subject);
+    report_switch(&mut fixture, Undetected, None);
+    assert!(is_stopped_before(&mut fixture, 4));
+    fixture.report([1], Occupied);
+    let reply = report_switch(&mut fixture, Position(0), None);
+    assert_eq!(reply, SwitchReply::Deferred);
+    let serial = expect_command(&mut fixture, Position(1), &[]);
+    assert!(is_stopped_before(&mut fixture, 4));
+    report_switch(&mut fixture, Position(1), serial);
+    assert!(!is_stopped_before(&mut fixture, 4));
 }
 
 /// Rule 27: control begins without a movement under a train that is permitted.
