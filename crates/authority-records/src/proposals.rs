@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use vumara_authority::{Command, Configuration, DispatcherId, Proposal, RestrictionId};
+use vumara_authority::{BlockId, Command, Configuration, DispatcherId, Proposal, RestrictionId};
 
 #[derive(Clone)]
 pub struct ProposalStore {
@@ -103,6 +103,16 @@ impl ProposalStore {
         for proposals in &mut self.expiry_times_ms {
             proposals.retain(|command, _| {
                 !matches!(command, Command::PermitPassage { closure, .. } if *closure == Some(id))
+            });
+        }
+    }
+
+    /// Deletes every proposal of `ClampSwitch` for that switch, whatever its position.
+    pub fn delete_by_clamped_switch(&mut self, clamped_block: BlockId, clamped_index: u16) {
+        for proposals in &mut self.expiry_times_ms {
+            proposals.retain(|command, _| {
+                !matches!(*command, Command::ClampSwitch { block, switch_index, .. }
+                    if (block, switch_index) == (clamped_block, clamped_index))
             });
         }
     }

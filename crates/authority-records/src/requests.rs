@@ -10,7 +10,6 @@ use crate::extension::{AcceptedMove, MoveKind};
 use crate::obstacles::TrainView;
 use crate::sensors::Reading;
 use crate::state::{Change, State};
-use crate::switches::record_registration;
 use crate::trains::{Train, list_blocks};
 
 /// A request that has passed all checks.
@@ -74,7 +73,7 @@ pub fn commit_request(
             for block in list_blocks(layout, path) {
                 // Rank 0 overtakes no ticket.
                 state.record_grant(train, block, 0);
-                record_registration(state, block);
+                state.switches.clear_command_positions(block);
             }
             AuthorityEnd::PathEnd
         }
@@ -90,6 +89,10 @@ pub fn commit_request(
         AcceptedRequest::Move(request) => {
             // The extension is computed from the state after the releases.
             let retained_path = &request.path[..request.retained_count];
+            let held_path = &state.trains.get_record(train).path;
+            state
+                .switches
+                .record_releases(layout, held_path, retained_path);
             state.trains.replace_path(train, retained_path, time_ms);
             if let Some(order) = state.trains.get_record(train).yield_order
                 && request.has_run_into(state, order.block)

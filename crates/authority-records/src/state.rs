@@ -32,6 +32,7 @@ pub enum Change {
     RemoveRestriction(RestrictionId),
     /// The positions of the block's new command, which consumes a serial.
     ReplaceSwitchCommand(BlockId, Vec<SwitchPosition>),
+    /// Also deletes every proposal of `ClampSwitch` for the switch.
     ReplaceClamp {
         block: BlockId,
         switch_index: u16,
@@ -167,6 +168,12 @@ impl State {
     pub fn commit_change(&mut self, change: Change) {
         match change {
             Change::ReplaceTrain(train, record) => {
+                let held_path = &self.trains.get_record(train).path;
+                (self.switches).record_releases(
+                    &self.configuration.layout,
+                    held_path,
+                    &record.path,
+                );
                 self.trains.replace_record(train, record, self.time_ms)
             }
             Change::ReplaceYieldOrder(train, order) => {
@@ -207,9 +214,11 @@ impl State {
                 block,
                 switch_index,
                 position_index,
-            } => self
-                .switches
-                .replace_clamp(block, switch_index, position_index),
+            } => {
+                self.proposals.delete_by_clamped_switch(block, switch_index);
+                self.switches
+                    .replace_clamp(block, switch_index, position_index);
+            }
             Change::InsertProposal(proposal) => {
                 self.proposals.insert_proposal(proposal, self.time_ms)
             }

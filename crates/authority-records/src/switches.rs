@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use vumara_authority::{
-    BlockId, CommandRefusal, Configuration, SegmentId, Serial, SwitchCommand, SwitchDetection,
-    SwitchObservation, SwitchPosition, SwitchRecord, SwitchReply, SwitchReport, SwitchReportHeader,
+    BlockId, CommandRefusal, Configuration, Layout, SegmentId, Serial, SwitchCommand,
+    SwitchDetection, SwitchObservation, SwitchPosition, SwitchRecord, SwitchReply, SwitchReport,
+    SwitchReportHeader,
 };
 
 use crate::paged_vec::PagedVec;
@@ -214,6 +215,34 @@ impl SwitchStore {
         self.get_record_mut(block).command = Some(command);
     }
 
+    /// Removes all positions from the pending command of `block`, if any (rule 32).
+    pub fn clear_command_positions(&mut self, block: BlockId) {
+        if (self.find_record(block)).is_some_and(|record| record.command.is_some())
+            && let Some(command) = &mut self.get_record_mut(block).command
+        {
+            command.positions.clear();
+        }
+    }
+
+    /// Applies rule 32 to the blocks that a train releases when `next_path` replaces `path`.
+    pub fn record_releases(
+        &mut self,
+        layout: &Layout,
+        path: &[SegmentId],
+        next_path: &[SegmentId],
+    ) {
+        if !self.controls_switches {
+            return;
+        }
+        for block in path.iter().map(|&segment| layout.segment_block(segment)) {
+            if (self.find_record(block)).is_some_and(|record| record.command.is_some())
+                && (next_path.iter()).all(|&segment| layout.segment_block(segment) != block)
+            {
+                self.clear_command_positions(block);
+            }
+        }
+    }
+
     /// Replaces the clamp of a switch, or deletes it if `position_index` is absent (rule 34).
     pub fn replace_clamp(
         &mut self,
@@ -285,17 +314,25 @@ pub fn execute_report(
     record.detections.clear();
     record.detections.extend_from_slice(&report.detections);
     (record.command).take_if(|command| Some(command.serial) == report.executed_serial);
+    let get_detection =
+        |position: &SwitchPosition| report.detections[usize::from(position.switch_index)];
+    record.clamps.retain(|clamp| {
+        !matches!(get_detection(clamp), SwitchDetection::Position(other) if other != clamp.position_index)
+    });
 
-    let Some(command) = record.command.clone() else {
+    let Some(mut command) = record.command.clone() else {
         return SwitchReply::Idle;
     };
-    let is_trailed = |position: &SwitchPosition| {
-        report.detections[usize::from(position.switch_index)] == SwitchDetection::Trailed
+    let is_trailed = |position| get_detection(position) == SwitchDetection::Trailed;
+    let is_shown = |position: &SwitchPosition| {
+        get_detection(position) == SwitchDetection::Position(position.position_index)
     };
-    if command.positions.is_empty()
-        || (is_free_for_movement(state, block, header.detection_timestamp_ms.max(time_ms))
-            && !command.positions.iter().any(is_trailed))
+    if is_free_for_movement(state, block, header.detection_timestamp_ms.max(time_ms))
+        && !command.positions.iter().any(is_trailed)
     {
+        SwitchReply::Execute(command)
+    } else if command.positions.iter().all(is_shown) {
+        command.positions.clear();
         SwitchReply::Execute(command)
     } else {
         SwitchReply::Deferred
@@ -316,13 +353,6 @@ pub fn record_extension(state: &mut State, block: BlockId, segment: SegmentId) {
     let view = state.switches.find_controlled_segment(block, segment);
     if let Some(positions) = view.and_then(|view| view.plan_command(state.time_ms)) {
         state.commit_change(Change::ReplaceSwitchCommand(block, positions));
-    }
-}
-
-/// Applies rule 32 to `block`, which a registration has taken.
-pub fn record_registration(state: &mut State, block: BlockId) {
-    if (state.switches.find_record(block)).is_some_and(|record| record.command.is_some()) {
-        state.commit_change(Change::ReplaceSwitchCommand(block, Vec::new()));
     }
 }
 
