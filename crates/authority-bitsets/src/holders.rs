@@ -27,6 +27,7 @@ impl BitsetAuthority {
         }
         released.retain(|block| !retained.contains(block));
         self.edit_passages(train, |passage| !released.contains(&passage.block));
+        self.cancel_switch_movements(&released);
         for &block in &released {
             self.store_release(block, self.time_ms);
             match self.receivers.get(&block) {

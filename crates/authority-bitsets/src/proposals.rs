@@ -3,7 +3,7 @@
 use crate::BitsetAuthority;
 use crate::refusals::require;
 use vumara_authority::CommandRefusal as Refusal;
-use vumara_authority::{Command, CommandHeader, CommandReply, RestrictionId};
+use vumara_authority::{BlockId, Command, CommandHeader, CommandReply, RestrictionId};
 
 impl BitsetAuthority {
     pub(crate) fn delete_proposals(&mut self, command: &Command) {
@@ -16,6 +16,13 @@ impl BitsetAuthority {
     pub(crate) fn delete_passage_proposals(&mut self, id: RestrictionId) {
         for proposals in &mut self.proposals {
             proposals.retain(|command, _| !matches!(command, Command::PermitPassage { closure, .. } if *closure == Some(id)));
+        }
+    }
+
+    /// Deletes every proposal of `ClampSwitch` for the switch with `index` in `switch_block`.
+    pub(crate) fn delete_clamp_proposals(&mut self, switch_block: BlockId, index: u16) {
+        for proposals in &mut self.proposals {
+            proposals.retain(|command, _| !matches!(*command, Command::ClampSwitch { block, switch_index, .. } if (block, switch_index) == (switch_block, index)));
         }
     }
 

@@ -61,6 +61,11 @@ fn shows_position(detections: &[SwitchDetection], position: SwitchPosition) -> b
         == SwitchDetection::Position(position.position_index)
 }
 
+fn shows_other_position(detections: &[SwitchDetection], position: SwitchPosition) -> bool {
+    let detection = detections[usize::from(position.switch_index)];
+    matches!(detection, SwitchDetection::Position(index) if index != position.position_index)
+}
+
 impl BitsetAuthority {
     /// Requires that `block` is in `Plane::Switched`.
     fn compute_switch_rank(&self, block: BlockId) -> usize {
@@ -157,6 +162,14 @@ impl BitsetAuthority {
         let state = self.get_switches_mut(block);
         state.detections.take_if(|_| is_in_future);
         (state.command).take_if(|command| report.executed_serial == Some(command.serial));
+        if let Some(clamps) = state.clamps.clone() {
+            let is_kept =
+                |clamp: &SwitchPosition| !shows_other_position(&report.detections, *clamp);
+            self.store_clamps(
+                block,
+                &Vec::from_iter(clamps.iter().copied().filter(is_kept)),
+            );
+        }
         let Some(command) = self.get_switches(block).command.as_deref() else {
             return SwitchReply::Idle;
         };
@@ -170,6 +183,11 @@ impl BitsetAuthority {
         });
         if is_executable {
             SwitchReply::Execute(command.clone())
+        } else if (command.positions.iter()).all(|it| shows_position(&report.detections, *it)) {
+            SwitchReply::Execute(SwitchCommand {
+                serial: command.serial,
+                positions: Vec::new(),
+            })
         } else {
             SwitchReply::Deferred
         }
@@ -213,11 +231,11 @@ impl BitsetAuthority {
         }
     }
 
-    /// Rule 32, for a registration that takes `blocks`.
+    /// Rule 32, for `blocks` that are released or that a registration takes.
     pub(crate) fn cancel_switch_movements(&mut self, blocks: &[BlockId]) {
         for index in iter_bits(self.gather_controlled(blocks)) {
-            if self.get_switches(blocks[index]).command.is_some() {
-                self.issue_switch_command(blocks[index], Vec::new());
+            if let Some(command) = &mut self.get_switches_mut(blocks[index]).command {
+                Arc::make_mut(command).positions.clear();
             }
         }
     }
@@ -235,9 +253,7 @@ impl BitsetAuthority {
         let observed = state.get_detections(self.compute_oldest_fresh_date(self.time_ms));
         let are_clamps_valid = needed.iter().all(|position| {
             state.find_clamp(position.switch_index).is_none_or(|clamp| {
-                let detection = observed.map(|it| it[usize::from(clamp.switch_index)]);
-                clamp == *position
-                    && !matches!(detection, Some(SwitchDetection::Position(index)) if index != clamp.position_index)
+                clamp == *position && !observed.is_some_and(|it| shows_other_position(it, clamp))
             })
         });
         are_clamps_valid
@@ -321,6 +337,7 @@ impl BitsetAuthority {
             }
         }
         self.store_clamps(block, &clamps);
+        self.delete_clamp_proposals(block, switch_index);
     }
 
     /// Deletes the observations dated at or before `expired_ms`.
