@@ -1,7 +1,7 @@
 //! Commands that wait for a second dispatcher (rule 19).
 
 use vumara_authority::{
-    Command, CommandRefusal, Configuration, DispatcherId, Proposal, RestrictionId,
+    BlockId, Command, CommandRefusal, Configuration, DispatcherId, Proposal, RestrictionId,
 };
 
 /// One row per dispatcher, of at most `max_proposals_per_dispatcher` proposals in any order.
@@ -70,6 +70,16 @@ impl ProposalTable {
                 Command::Lift { id: lifted_id } => lifted_id != id,
                 Command::PermitPassage { closure, .. } => closure != Some(id),
                 _ => true,
+            });
+        }
+    }
+
+    /// Deletes every dispatcher's proposals of `ClampSwitch` for one switch.
+    pub fn delete_by_switch(&mut self, clamped_block: BlockId, clamped_index: u16) {
+        for row in &mut self.rows {
+            row.retain(|proposal| {
+                !matches!(proposal.command, Command::ClampSwitch { block, switch_index, .. }
+                    if (block, switch_index) == (clamped_block, clamped_index))
             });
         }
     }

@@ -64,7 +64,9 @@ impl Tables {
         self.tickets.remove_ticket(train);
         // No ticket number is below rank 0, so a registration overtakes no train.
         self.grant_path(train, path, 0, |_| 0);
-        self.command_registration(path);
+        for &segment in path {
+            self.clear_commanded_positions(self.get_block(segment));
+        }
         Ok(AuthorityEnd::PathEnd)
     }
 
@@ -200,6 +202,7 @@ impl Tables {
             let block = self.get_block(segment);
             if self.trains.get_holder(block).is_none() {
                 self.blocks.store_release(block, self.batch_time_ms);
+                self.clear_commanded_positions(block);
                 self.trains.remove_from_permit(train, block);
                 self.passages
                     .delete_passages(train, |passage_block| passage_block == block);

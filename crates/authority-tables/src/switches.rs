@@ -36,16 +36,27 @@ impl Tables {
             });
         }
         (record.command).take_if(|command| report.executed_serial == Some(command.serial));
+        (record.clamps).retain(|clamp| match get_detection(report, clamp) {
+            SwitchDetection::Position(index) => index == clamp.position_index,
+            SwitchDetection::Undetected | SwitchDetection::Trailed => true,
+        });
 
         let Some(command) = record.command.clone() else {
             return SwitchReply::Idle;
         };
         let judged_at_ms = header.detection_timestamp_ms.max(self.batch_time_ms);
-        let is_trailed = command.positions.iter().any(|position| {
-            report.detections[usize::from(position.switch_index)] == SwitchDetection::Trailed
+        let is_trailed = (command.positions.iter())
+            .any(|position| get_detection(report, position) == SwitchDetection::Trailed);
+        let is_in_position = command.positions.iter().all(|position| {
+            get_detection(report, position) == SwitchDetection::Position(position.position_index)
         });
-        if command.positions.is_empty() || (!is_trailed && self.may_move(block, judged_at_ms)) {
+        if !is_trailed && self.may_move(block, judged_at_ms) {
             SwitchReply::Execute(command)
+        } else if is_in_position {
+            SwitchReply::Execute(SwitchCommand {
+                serial: command.serial,
+                positions: Vec::new(),
+            })
         } else {
             SwitchReply::Deferred
         }
@@ -91,13 +102,12 @@ impl Tables {
         }
     }
 
-    /// Replaces each pending command on the registered `path` with one without positions.
-    pub(crate) fn command_registration(&mut self, path: &[SegmentId]) {
-        for &segment in path {
-            let block = self.get_block(segment);
-            if (self.switches.get_record(block)).is_some_and(|record| record.command.is_some()) {
-                self.issue_switch_command(block, Vec::new());
-            }
+    /// Deletes the positions of the pending command of `block`, if it has one.
+    pub(crate) fn clear_commanded_positions(&mut self, block: BlockId) {
+        if (self.switches.get_record(block)).is_some_and(|record| record.command.is_some())
+            && let Some(command) = &mut self.switches.get_writable_record(block).command
+        {
+            command.positions.clear();
         }
     }
 
@@ -233,6 +243,7 @@ impl Tables {
         switch_index: u16,
         position_index: Option<u16>,
     ) {
+        self.proposals.delete_by_switch(block, switch_index);
         let record = self.switches.get_writable_record(block);
         let is_other_switch = |position: &SwitchPosition| position.switch_index != switch_index;
         record.clamps.retain(is_other_switch);
@@ -268,6 +279,11 @@ impl Tables {
 fn find_clamp(record: &SwitchRecord, switch_index: u16) -> Option<u16> {
     let index = (record.clamps).binary_search_by_key(&switch_index, |clamp| clamp.switch_index);
     Some(record.clamps[index.ok()?].position_index)
+}
+
+/// Returns what `report` shows of the switch of `position`.
+fn get_detection(report: &SwitchReport, position: &SwitchPosition) -> SwitchDetection {
+    report.detections[usize::from(position.switch_index)]
 }
 
 /// Whether `report` has one valid detection per element of `position_counts`.
