@@ -455,9 +455,10 @@ impl Database {
                 block,
                 switch_index,
                 position_index,
-            } => self
-                .switches
-                .replace_clamp(block, switch_index, position_index),
+            } => {
+                (self.switches).replace_clamp(block, switch_index, position_index);
+                self.proposes.delete_clamp_references((block, switch_index));
+            }
             _ => {}
         }
         Ok(())

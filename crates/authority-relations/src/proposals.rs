@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use vumara_authority::{Command, DispatcherId, Proposal, RestrictionId};
+use vumara_authority::{BlockId, Command, DispatcherId, Proposal, RestrictionId};
 
 use crate::relation::GroupedRelation;
 
@@ -73,10 +73,21 @@ impl Proposes {
 
     /// Deletes every dispatcher's proposals of `PermitPassage` whose `closure` is `id`.
     pub fn delete_closure_references(&mut self, id: RestrictionId) {
+        self.delete_matching_commands(|command| {
+            matches!(*command, Command::PermitPassage { closure, .. } if closure == Some(id))
+        });
+    }
+
+    /// Deletes every dispatcher's proposals of `ClampSwitch` for `switch`, which is `(block, switch_index)`.
+    pub fn delete_clamp_references(&mut self, switch: (BlockId, u16)) {
+        self.delete_matching_commands(|command| {
+            matches!(*command, Command::ClampSwitch { block, switch_index, .. } if (block, switch_index) == switch)
+        });
+    }
+
+    fn delete_matching_commands(&mut self, predicate: impl Fn(&Command) -> bool) {
         let keys: Vec<_> = (self.expiries.keys())
-            .filter(|(command, _)| {
-                matches!(**command, Command::PermitPassage { closure, .. } if closure == Some(id))
-            })
+            .filter(|(command, _)| predicate(command))
             .cloned()
             .collect();
         for key in &keys {

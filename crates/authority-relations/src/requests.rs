@@ -51,7 +51,7 @@ impl Database {
                 for tuple in requested {
                     // No ticket is below rank 0, so a registration overtakes none.
                     self.record_grant(train, tuple.block, 0);
-                    self.command_registered_block(tuple.block);
+                    self.switches.clear_command_positions(tuple.block);
                 }
                 Ok(AuthorityEnd::PathEnd)
             }

@@ -156,6 +156,7 @@ impl Database {
         for deleted in anti_join_on_block(held, path) {
             self.held_by.delete(deleted.block);
             self.released.upsert(deleted.block, self.time_ms.into());
+            self.switches.clear_command_positions(deleted.block);
             self.permits.delete(train, &deleted.block);
             self.passages.delete(train, deleted.block);
         }

@@ -56,6 +56,7 @@ impl Database {
         } else {
             (self.switches).upsert_observation(block, header.timestamp_ms - lead_ms, detections);
         }
+        self.switches.delete_contradicted_clamps(block, detections);
         let Some(command) = self.switches.commands.get(block) else {
             return SwitchReply::Idle;
         };
@@ -70,8 +71,13 @@ impl Database {
             && !self.is_reported_before_release(block)
             && self.withholdings.get(block).is_none()
             && !is_trailed;
-        if may_move || command.positions.is_empty() {
+        if may_move {
             SwitchReply::Execute(SwitchCommand::clone(command))
+        } else if (command.positions.iter()).all(|&position| is_detected(detections, position)) {
+            SwitchReply::Execute(SwitchCommand {
+                serial: command.serial,
+                positions: Vec::new(),
+            })
         } else {
             SwitchReply::Deferred
         }
@@ -139,7 +145,7 @@ impl Database {
         })
     }
 
-    /// Row 1 of rule 32, after an extension has taken `segment`, which is in `block`.
+    /// Rule 32, after an extension has taken `segment`, which is in `block`.
     pub fn command_extended_block(&mut self, segment: SegmentId, block: BlockId) {
         if !self.is_controlled(block) {
             return;
@@ -153,13 +159,6 @@ impl Database {
         if !is_redundant {
             let positions = self.select_free_positions(segment, block).collect();
             self.upsert_switch_command(block, positions);
-        }
-    }
-
-    /// Row 2 of rule 32, after a registration has taken `block`.
-    pub fn command_registered_block(&mut self, block: BlockId) {
-        if self.switches.commands.get(block).is_some() {
-            self.upsert_switch_command(block, Vec::new());
         }
     }
 

@@ -98,6 +98,29 @@ impl Switches {
         self.clamps.delete_group(block);
     }
 
+    /// The effect of a registration or release of `block` on its pending command (rule 32).
+    pub fn clear_command_positions(&mut self, block: BlockId) {
+        if (self.commands.get(block)).is_some_and(|command| !command.positions.is_empty())
+            && let Some(command) = self.commands.get_mut(block)
+        {
+            Arc::make_mut(command).positions.clear();
+        }
+    }
+
+    /// Step 4 of rule 31. `detections` has one entry per switch of `block`.
+    pub fn delete_contradicted_clamps(&mut self, block: BlockId, detections: &[SwitchDetection]) {
+        let is_contradicted = |clamp: &SwitchPosition| {
+            matches!(
+                detections.get(usize::from(clamp.switch_index)),
+                Some(&SwitchDetection::Position(index)) if index != clamp.position_index
+            )
+        };
+        let clamps = self.clamps.select(block).iter().copied();
+        for clamp in clamps.filter(is_contradicted).collect::<Vec<_>>() {
+            self.clamps.delete(block, &clamp);
+        }
+    }
+
     pub fn select_clamp(&self, block: BlockId, switch_index: u16) -> Option<SwitchPosition> {
         let lower_bound = SwitchPosition {
             switch_index,
