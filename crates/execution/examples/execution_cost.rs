@@ -35,6 +35,9 @@ struct Arguments {
     /// Multiples of 4,000 trains and 60,000 sensors.
     #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u32).range(1..=500))]
     load_factor: u32,
+    /// Further trains that only open a session, like those of a network's other areas.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=2_000_000))]
+    idle_train_count: u32,
     /// The batch time between two batches.
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u64).range(1..=PERIOD_MS))]
     batch_interval_ms: u64,
@@ -84,7 +87,10 @@ impl Benchmark {
         };
         let mut payload = Vec::new();
         match self.roster.classify_device(device) {
-            _ if self.round == 0 => payload = self.layout_tag.to_vec(),
+            _ if self.round == 0 => {
+                header.reference_height = rand::random();
+                payload = self.layout_tag.to_vec();
+            }
             Some(DeviceClass::Train(train)) => {
                 (header.kind, header.reference_height) =
                     (InputKind::Request, self.reference_heights[0]);
@@ -245,7 +251,7 @@ fn main() {
     let train_count = arguments.load_factor * 4_000;
     let roster = DeviceRoster {
         sensor_count: train_count * BLOCKS_PER_TRAIN,
-        train_count,
+        train_count: train_count + arguments.idle_train_count,
         dispatcher_count: 0,
         ..DeviceRoster::EMPTY
     };
@@ -292,9 +298,10 @@ fn main() {
 
     let mut devices: Vec<_> = (0..roster.device_count()).map(DeviceId).collect();
     devices.shuffle(&mut rand::rngs::ChaCha8Rng::seed_from_u64(1));
+    benchmark.run_round("opens", &devices);
+    devices.retain(|device| device.0 < roster.sensor_count + train_count);
     let (sensors, trains): (Vec<_>, Vec<_>) =
         (devices.iter()).partition(|device| device.0 < roster.sensor_count);
-    benchmark.run_round("opens", &devices);
     benchmark.run_round("reports", &sensors);
     benchmark.run_round("registers", &trains);
     for _ in 0..2 {

@@ -11,7 +11,7 @@ use crate::{ExecutionError, Implementation};
 use std::sync::Arc;
 use vumara_authority::{Authority, Configuration, Layout, SafetyMonitor};
 use vumara_change::Configurations;
-use vumara_protocol::{Batch, BatchId, Cluster, DeviceRoster, LayoutTag, SnapshotImage};
+use vumara_protocol::{Batch, BatchId, Cluster, DeviceId, DeviceRoster, LayoutTag, SnapshotImage};
 
 /// From this size on, execution would pause for several milliseconds to copy the state by itself.
 const MIN_PARALLEL_COPY_DEVICE_COUNT: u32 = 1 << 18;
@@ -96,9 +96,11 @@ impl CurrentState {
             monitor: &self.monitor,
             time_ms: self.clock.get_time_ms(self.last_batch.height),
         };
-        let answers = self.last_answers.iter().flatten().map(Arc::as_ref);
+        let devices = (self.roster.initial_counts()[0]..).map(DeviceId);
+        let decisions = (devices.zip(&self.last_answers))
+            .filter_map(|(device, answer)| Some((device, answer.as_ref()?.get_decision())));
         let tickets = self.authority.export_snapshot().tickets;
-        Watcher::restore(&context, &self.configuration, &tickets, answers)
+        Watcher::restore(&context, &self.configuration, &tickets, decisions)
     }
 
     /// Executes the child of the last batch.
@@ -153,7 +155,7 @@ impl CurrentState {
             let mut writer = ImageWriter::new(roster, batch, &changes, &clock);
             sessions.read_sessions(|session| {
                 let index = (session.last_input.device.0).checked_sub(roster.initial_counts()[0]);
-                let answer = index.and_then(|index| last_answers[index as usize].as_deref());
+                let answer = index.and_then(|index| last_answers[index as usize].as_ref());
                 writer.write_device(session, answer);
             });
             let snapshot = authority.export_snapshot();

@@ -12,16 +12,17 @@
 //!
 //! | Field | Encoding |
 //! |---|---|
-//! | flags | bits 0-1 `kind` and bits 2-4 `value` of the last input; bit 5 `generation` is not 0; bit 6 a session is open |
+//! | flags | bits 0-1 `kind` and bits 2-4 `value` of the last input; bit 5 `generation` is not 0; bit 6 a session is open; bit 7 the answer is a [`LastAnswer::IdleOpen`] |
 //! | `generation` | only with bit 5 |
 //! | `session`, `sequence` | of the last input; these and all later fields only with bit 6 |
 //! | height, batch time | the zigzag differences from the header's |
 //! | `reference_height` | the zigzag difference from that height |
-//! | answer | for trains and dispatchers only: the input digest, then the decision's length and bytes |
+//! | answer | for trains and dispatchers only: the input digest, then the decision's length and bytes. With bit 7 instead the layout tag, XORed with that of the previous such entry |
 //!
 //! `vumara_migration` reads and writes the earlier versions.
 
 use super::clock::{LogicalClock, convert_to_logical_time};
+use super::last_answer::{LastAnswer, create_answer};
 use super::session::Session;
 use super::{LastAnswers, get_roster};
 use crate::ExecutionError;
@@ -38,6 +39,7 @@ use vumara_protocol::{
 pub(super) const FORMAT_VERSION: u8 = 4;
 const GENERATION_FLAG: u8 = 1 << 5;
 const OPEN_FLAG: u8 = 1 << 6;
+const IDLE_FLAG: u8 = 1 << 7;
 /// A little more than the size of a whole image, with one train per 15 sensors.
 const TYPICAL_BYTES_PER_DEVICE: usize = 24;
 
@@ -62,7 +64,7 @@ pub fn create_genesis(configuration: &Configuration) -> SnapshotImage {
 
 pub(super) struct ImageWriter {
     batch: BatchId,
-
+    previous_tag: u64,
     bytes: Vec<u8>,
 }
 
@@ -84,12 +86,17 @@ impl ImageWriter {
             Vec::with_capacity(roster.device_count() as usize * TYPICAL_BYTES_PER_DEVICE);
         borsh::to_writer(&mut bytes, &(header, changes, clock))
             .expect("writing to a Vec cannot fail");
-        Self { batch, bytes }
+        Self {
+            batch,
+            previous_tag: 0,
+            bytes,
+        }
     }
 
     #[inline]
-    pub(super) fn write_device(&mut self, session: &Session, answer: Option<&Answer>) {
+    pub(super) fn write_device(&mut self, session: &Session, answer: Option<&LastAnswer>) {
         let input = &session.last_input;
+        let is_idle = matches!(answer, Some(LastAnswer::IdleOpen(_)));
         self.bytes.push(
             input.kind as u8
                 | input.value << 2
@@ -98,7 +105,8 @@ impl ImageWriter {
                 } else {
                     0
                 }
-                | if session.is_open() { OPEN_FLAG } else { 0 },
+                | if session.is_open() { OPEN_FLAG } else { 0 }
+                | if is_idle { IDLE_FLAG } else { 0 },
         );
         if input.generation != 0 {
             self.write_integer(input.generation.into());
@@ -110,10 +118,18 @@ impl ImageWriter {
             self.write_difference(session.batch_time_ms, self.batch.time_ms);
             self.write_difference(input.reference_height, session.height);
         }
-        if let Some(answer) = answer {
-            self.bytes.extend_from_slice(&answer.input_digest.0);
-            self.write_integer(answer.decision.len() as u64);
-            self.bytes.extend_from_slice(&answer.decision);
+        match answer {
+            None => {}
+            Some(LastAnswer::IdleOpen(tag)) => {
+                let tag = u64::from_le_bytes(*tag);
+                self.write_integer(tag ^ self.previous_tag);
+                self.previous_tag = tag;
+            }
+            Some(LastAnswer::Complete(answer)) => {
+                self.bytes.extend_from_slice(&answer.input_digest.0);
+                self.write_integer(answer.decision.len() as u64);
+                self.bytes.extend_from_slice(&answer.decision);
+            }
         }
     }
 
@@ -182,6 +198,7 @@ pub fn read_snapshot_chain(image: &SnapshotImage, initial: &Arc<Cluster>) -> Opt
 
 pub(super) struct ImageReader<'a> {
     header: Header,
+    previous_tag: u64,
     bytes: &'a [u8],
 }
 
@@ -193,7 +210,11 @@ impl<'a> ImageReader<'a> {
             return Err(format!("version={version}, expected 1 to {FORMAT_VERSION}"));
         }
         let header = Header::deserialize(&mut bytes).map_err(|error| format!("header: {error}"))?;
-        let mut reader = Self { header, bytes };
+        let mut reader = Self {
+            header,
+            previous_tag: 0,
+            bytes,
+        };
         let changes = reader.read_part("changes")?;
         Ok((reader, changes))
     }
@@ -239,7 +260,7 @@ impl<'a> ImageReader<'a> {
         T::deserialize(&mut self.bytes).map_err(|error| format!("{name}: {error}"))
     }
 
-    fn read_device(&mut self, device: DeviceId) -> Result<(Session, Option<Arc<Answer>>), String> {
+    fn read_device(&mut self, device: DeviceId) -> Result<(Session, Option<LastAnswer>), String> {
         let flags = self.read_slice(1)?[0];
         let has_generation = flags & GENERATION_FLAG != 0;
         let generation = match has_generation {
@@ -247,7 +268,7 @@ impl<'a> ImageReader<'a> {
             false => 0,
         };
         let is_open = flags & OPEN_FLAG != 0;
-        let unused_flags = if is_open { 0x80 } else { !GENERATION_FLAG };
+        let unused_flags = if is_open { 0 } else { !GENERATION_FLAG };
         if flags & unused_flags != 0 || has_generation != (generation != 0) {
             return Err(format!("flags={flags:#04x} with generation={generation}"));
         }
@@ -284,10 +305,16 @@ impl<'a> ImageReader<'a> {
             height,
             batch_time_ms,
         };
-        match class {
-            DeviceClass::Sensor(_) => Ok((session, None)),
-            _ => Ok((session, Some(self.read_answer(&session, class)?))),
-        }
+        let answer = match (class, flags & IDLE_FLAG != 0) {
+            (DeviceClass::Sensor(_), false) => None,
+            (_, false) => Some(LastAnswer::Complete(self.read_answer(&session, class)?)),
+            (DeviceClass::Train(_), true) if last_input.kind == InputKind::Open => {
+                self.previous_tag ^= self.read_integer::<u64>("layout_tag")?;
+                Some(LastAnswer::IdleOpen(self.previous_tag.to_le_bytes()))
+            }
+            (_, true) => return Err(format!("flags={flags:#04x} requires the open of a train")),
+        };
+        Ok((session, answer))
     }
 
     fn read_answer(
@@ -310,15 +337,7 @@ impl<'a> ImageReader<'a> {
                 "the decision of byte_count={byte_count} is malformed"
             ));
         }
-        Ok(Arc::new(Answer {
-            device: session.last_input.device,
-            input_digest,
-            outcome: session.last_outcome(),
-            session: session.number(),
-            height: session.height,
-            batch_time_ms: session.batch_time_ms,
-            decision: decision.to_vec(),
-        }))
+        Ok(create_answer(session, input_digest, decision))
     }
 
     fn read_slice(&mut self, byte_count: usize) -> Result<&'a [u8], String> {

@@ -8,6 +8,7 @@ mod closure;
 mod conversion;
 mod current;
 mod image;
+mod last_answer;
 mod reconfiguration;
 mod recorder;
 mod replay;
@@ -29,6 +30,7 @@ use crate::{ExecutionError, Implementation};
 use checkpoint::ImageEncoder;
 use clock::convert_report_age;
 use current::CurrentState;
+use last_answer::LastAnswers;
 use replay::Replay;
 use std::sync::{Arc, OnceLock};
 use table::DeviceTable;
@@ -38,10 +40,6 @@ use vumara_consensus::message::{InputResult, ResultContents};
 use vumara_protocol::{
     Answer, Batch, BatchId, BatchVersion, Cluster, DeviceId, DeviceRoster, SnapshotImage,
 };
-
-/// By device identifier minus the initial sensor count. An entry is present exactly if the device
-/// is a train or a dispatcher with an open session.
-type LastAnswers = Vec<Option<Arc<Answer>>>;
 
 pub(crate) fn get_roster(configuration: &Configuration) -> DeviceRoster {
     DeviceRoster {
@@ -361,12 +359,13 @@ impl StateMachine {
     }
 
     /// Returns the answer to the last executed input of a train or a dispatcher.
-    pub fn get_last_answer(&self, device: DeviceId) -> Option<&Arc<Answer>> {
+    pub fn get_last_answer(&self, device: DeviceId) -> Option<Arc<Answer>> {
         match &self.state {
-            State::Released(replay) => replay.released.get_last_answer(device),
+            State::Released(replay) => replay.released.get_last_answer(device).cloned(),
             State::Current(state) => {
                 let index = device.0.checked_sub(state.roster.initial_counts()[0])?;
-                state.last_answers.get(index as usize)?.as_ref()
+                let answer = state.last_answers.get(index as usize)?.as_ref()?;
+                Some(answer.to_answer(&state.table.load_session(device)))
             }
         }
     }
@@ -375,7 +374,7 @@ impl StateMachine {
     pub(crate) fn get_last_result(&self, session: &session::Session) -> InputResult {
         let input = session.last_input;
         let contents = match self.get_last_answer(input.device) {
-            Some(answer) => ResultContents::Answer(answer.clone()),
+            Some(answer) => ResultContents::Answer(answer),
             None => ResultContents::Acknowledgement {
                 outcome: session.last_outcome(),
                 session: session.number(),

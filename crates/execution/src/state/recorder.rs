@@ -2,6 +2,7 @@
 
 use super::LastAnswers;
 use super::batch::{ExecutedBatch, Verdict};
+use super::last_answer::LastAnswer;
 use super::session::is_state_change;
 use super::table::DeviceTable;
 use crate::ExecutionError;
@@ -9,7 +10,7 @@ use crate::watcher::{Context, Watcher};
 use std::sync::Arc;
 use vumara_authority::{Encoding, Layout, SafetyMonitor};
 use vumara_protocol::frame::MAX_DECISION_BYTES;
-use vumara_protocol::{Answer, DeviceRoster, Digest, Input};
+use vumara_protocol::{Answer, DeviceRoster, Digest, Input, InputKind};
 
 pub(super) struct Recorder<'a> {
     pub(super) roster: DeviceRoster,
@@ -69,7 +70,8 @@ impl Recorder<'_> {
             batch_time_ms: self.executed.batch.time_ms,
             decision: Vec::new(),
         };
-        let answer = if let Some(Some(stored)) = &mut stored
+        let answer = if let Some(Some(LastAnswer::Complete(stored))) = &mut stored
+            && input.header.kind != InputKind::Open
             && let Some(previous) = Arc::get_mut(stored)
         {
             answer.decision = std::mem::take(&mut previous.decision);
@@ -80,7 +82,8 @@ impl Recorder<'_> {
             answer.decision.clone_from(&self.decision);
             let answer = Arc::new(answer);
             if let Some(stored) = stored {
-                *stored = Some(answer.clone());
+                *stored = LastAnswer::find_idle_open(input, &self.decision)
+                    .or_else(|| Some(LastAnswer::Complete(answer.clone())));
             }
             answer
         };

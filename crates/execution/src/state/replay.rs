@@ -2,6 +2,7 @@
 
 use super::batch::Verdict;
 use super::image::ImageWriter;
+use super::last_answer::LastAnswer;
 use super::session::Session;
 use super::table::DeviceTable;
 use super::{CurrentState, ExecutedBatch, apply_changes};
@@ -92,7 +93,8 @@ impl Replay {
         );
         for session in released.sessions() {
             let answer = released.get_last_answer(session.last_input.device);
-            writer.write_device(&convert_session(session), answer.map(Arc::as_ref));
+            let answer = answer.cloned().map(LastAnswer::Complete);
+            writer.write_device(&convert_session(session), answer.as_ref());
         }
         let image = writer.finish_image(&converted.snapshot);
         let cluster = self.configurations.chain().get_cluster(0);

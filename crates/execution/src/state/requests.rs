@@ -162,8 +162,11 @@ impl CheckStage<'_, '_> {
     /// of pointers, and the work between them hides the latency.
     fn check_chunk(&mut self, chunk: &Chunk<'_>) -> Result<(), ExecutionError> {
         let recorder = &mut *self.recorder;
-        let last_answers = (chunk.requests.iter())
-            .filter_map(|(train, _)| recorder.last_answers[train.0 as usize].as_ref());
+        let last_answers = (chunk.requests.iter()).filter_map(|(train, _)| {
+            recorder.last_answers[train.0 as usize]
+                .as_ref()?
+                .as_complete()
+        });
         (last_answers.clone()).for_each(|answer| prefetch_value(&**answer));
         let inputs = chunk.inputs.iter().map(|&(input, ..)| input);
         Input::compute_digests(inputs, &mut self.hash_list, &mut self.digests);

@@ -18,9 +18,7 @@ use vumara_authority::{
     SegmentId, SensorState, Ticket, TrainId, TrainReply,
 };
 use vumara_protocol::prefetch::visit_prefetched;
-use vumara_protocol::{
-    Answer, DeviceClass, DeviceId, DeviceRoster, Input, InputKind, REPORT_STATE_MASK,
-};
+use vumara_protocol::{DeviceClass, DeviceId, DeviceRoster, Input, InputKind, REPORT_STATE_MASK};
 use watches::{Subject, Watches};
 
 /// Why a device is notified.
@@ -85,7 +83,7 @@ impl Watcher {
         context: &Context<'_>,
         configuration: &Configuration,
         tickets: &[Ticket],
-        answers: impl Iterator<Item = &'a Answer>,
+        decisions: impl Iterator<Item = (DeviceId, &'a [u8])>,
     ) -> Self {
         let mut watcher = Self {
             time_ms: context.time_ms,
@@ -97,9 +95,9 @@ impl Watcher {
             let blocks = (ticket.entries.iter()).filter_map(|it| context.find_block(it.segment));
             (watch.awaited_blocks, watch.renewed_at_ms) = (blocks.collect(), ticket.renewed_at_ms);
         }
-        for answer in answers {
-            if let Some(DeviceClass::Train(train)) = context.roster.classify_device(answer.device)
-                && let Ok(mut reply) = TrainReply::decode(&answer.decision)
+        for (device, decision) in decisions {
+            if let Some(DeviceClass::Train(train)) = context.roster.classify_device(device)
+                && let Ok(mut reply) = TrainReply::decode(decision)
             {
                 // The train has been told of the occupations since its answer.
                 for held in &mut reply.authority {

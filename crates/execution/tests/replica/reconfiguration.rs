@@ -211,7 +211,7 @@ impl Fixture {
     /// Up to version 3, a console sent the certificate of the confirmation's answer.
     fn publish_link_by_command(&mut self, signers: &[usize]) -> ClusterReply {
         let answer = self.get_state().get_last_answer(DeviceId(DISPATCHERS[1]));
-        let certificate = self.sign_answer((**answer.unwrap()).clone(), signers);
+        let certificate = self.sign_answer((*answer.unwrap()).clone(), signers);
         self.send_command(0, &StoredClusterCommand::PublishLink { certificate })
     }
 

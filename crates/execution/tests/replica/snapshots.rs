@@ -11,7 +11,7 @@ use vumara_authority::{
 };
 use vumara_consensus::ExecutionEvent;
 use vumara_execution::{ExecutionError, Implementation, StateMachine};
-use vumara_protocol::{BatchVersion, DeviceId, DeviceRoster, Input, SnapshotImage};
+use vumara_protocol::{BatchVersion, DeviceId, DeviceRoster, Input, SnapshotImage, get_layout_tag};
 
 /// Draws one input for `device`, mostly of its current session.
 fn draw_input(rng: &mut ChaCha8Rng, state: &StateMachine, device: u32) -> Input {
@@ -107,6 +107,42 @@ fn every_implementation_continues_from_the_snapshot_of_every_other() {
     }
     let state = reference.executor.state().unwrap();
     assert!(state.get_session(DeviceId(TRAINS[1])).unwrap().0 > 1);
+}
+
+#[test]
+fn idle_session_of_a_train_is_small_and_keeps_its_answer() {
+    let roster = DeviceRoster {
+        train_count: 1_000,
+        ..ROSTER
+    };
+    let mut replica = Replica::start_with(roster, get_tables());
+    let tag = get_layout_tag(&replica.deployment.configuration.layout.digest());
+    let opens = Vec::from_iter((0..roster.train_count).map(|train| {
+        let header = create_open(TRAINS[0] + train, 0, u64::MAX / 3 + u64::from(train)).header;
+        Input::new(header, &tag)
+    }));
+    let genesis = replica.deployment.genesis.clone();
+    let mut state = restore_bytes(&replica, &genesis.bytes).unwrap();
+    let executed = (state.execute_batch(&replica.create_batch(opens))).unwrap();
+    let image = state.begin_checkpoint().unwrap().run().unwrap();
+    let added_byte_count = image.bytes.len() - genesis.bytes.len();
+    assert!(
+        added_byte_count < 16_000,
+        "added_byte_count={added_byte_count}"
+    );
+
+    replica.last_batch = image.checkpoint.batch;
+    let restored = restore_bytes(&replica, &image.bytes).unwrap();
+    assert_eq!(executed.iter_answers().count(), 1_000);
+    for (_, expected) in executed.iter_answers() {
+        for state in [&state, &restored] {
+            assert_eq!(
+                state.get_last_answer(expected.device).as_deref(),
+                Some(expected)
+            );
+        }
+    }
+    assert_eq!(restored.begin_checkpoint().unwrap().run().unwrap(), image);
 }
 
 #[test]

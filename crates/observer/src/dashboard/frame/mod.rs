@@ -163,7 +163,7 @@ impl Frame {
         let answer = device.and_then(|device| state.get_last_answer(device));
         // A change may have added the train since the previous frame.
         let previous_view = previous.and_then(|frame| frame.trains.get(train.0 as usize));
-        let mut last_answer_ms = answer.map(|answer| answer.batch_time_ms);
+        let mut last_answer_ms = answer.as_ref().map(|answer| answer.batch_time_ms);
         let mut reply = answer
             .map(|answer| TrainReply::decode(&answer.decision))
             .transpose()?;

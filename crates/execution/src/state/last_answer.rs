@@ -1,0 +1,79 @@
+//! The stored answer to the last executed input of a train or a dispatcher.
+
+use super::session::Session;
+use std::sync::{Arc, LazyLock};
+use vumara_authority::{Encoding, Outcome, TrainReply};
+use vumara_protocol::{Answer, Digest, Input, InputKind, LayoutTag};
+
+/// The reply to the open of a train that holds no block, and is neither stopped nor removed.
+static IDLE_DECISION: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let reply = TrainReply {
+        outcome: Outcome::Described,
+        is_removed: false,
+        stop_order: None,
+        authority: Vec::new(),
+        unconfirmed_mask: 0,
+    };
+    reply.encode()
+});
+
+/// By device identifier minus the initial sensor count. An entry is present exactly if the device
+/// is a train or a dispatcher with an open session.
+pub(super) type LastAnswers = Vec<Option<LastAnswer>>;
+
+#[derive(Clone)]
+pub(super) enum LastAnswer {
+    Complete(Arc<Answer>),
+    /// The payload of an open that got [`IDLE_DECISION`]. The session has the rest of the answer.
+    /// Every train of a network has such a session in each area that it has not entered.
+    IdleOpen(LayoutTag),
+}
+
+impl LastAnswer {
+    /// Returns [`Self::IdleOpen`] if that can represent the answer to `input` with `decision`.
+    #[inline]
+    pub(super) fn find_idle_open(input: &Input, decision: &[u8]) -> Option<Self> {
+        (input.header.kind == InputKind::Open && decision == *IDLE_DECISION)
+            .then(|| input.payload().try_into().ok().map(Self::IdleOpen))?
+    }
+
+    #[inline]
+    pub(super) fn as_complete(&self) -> Option<&Arc<Answer>> {
+        match self {
+            Self::Complete(answer) => Some(answer),
+            Self::IdleOpen(_) => None,
+        }
+    }
+
+    pub(super) fn get_decision(&self) -> &[u8] {
+        (self.as_complete()).map_or(&IDLE_DECISION, |answer| &answer.decision)
+    }
+
+    /// `session` is the device's current one.
+    pub(super) fn to_answer(&self, session: &Session) -> Arc<Answer> {
+        match self {
+            Self::Complete(answer) => answer.clone(),
+            Self::IdleOpen(tag) => {
+                let input_digest = Input::new(session.last_input, tag).compute_digest();
+                create_answer(session, input_digest, &IDLE_DECISION)
+            }
+        }
+    }
+}
+
+/// Returns the answer to the last input of `session`, which is open.
+pub(super) fn create_answer(
+    session: &Session,
+    input_digest: Digest,
+    decision: &[u8],
+) -> Arc<Answer> {
+    Arc::new(Answer {
+        device: session.last_input.device,
+        input_digest,
+        outcome: session.last_outcome(),
+        session: session.number(),
+        height: session.height,
+        batch_time_ms: session.batch_time_ms,
+        decision: decision.to_vec(),
+    })
+}
