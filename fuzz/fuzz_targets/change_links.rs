@@ -58,7 +58,7 @@ fn list_seeds() -> Vec<Vec<u8>> {
             .add_change(PublishedChange {
                 signed_link,
                 layout,
-                added_guest_count: Some(0),
+                roles: Some(Default::default()),
             })
             .unwrap();
         config.write_changes(&path).unwrap();

@@ -49,7 +49,7 @@ pub fn list_changes() -> [Change; 2] {
         let mut change = Change {
             amendment,
             layout,
-            added_guest_count: 0,
+            roles: Default::default(),
             upgrade: None,
         };
         seal_change(&mut change);

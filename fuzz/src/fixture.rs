@@ -33,6 +33,7 @@ pub static CONFIGURATION: LazyLock<Configuration> = LazyLock::new(|| Configurati
     dispatcher_count: ROSTER.dispatcher_count,
     guest_dispatchers: Vec::new(),
     controls_switches: false,
+    controllers: Default::default(),
 });
 pub static GENESIS: LazyLock<Arc<SnapshotImage>> =
     LazyLock::new(|| create_genesis(&CONFIGURATION).into());

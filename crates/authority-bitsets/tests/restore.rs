@@ -20,6 +20,7 @@ fn create_overlapping_restrictions() -> (Configuration, Snapshot) {
         dispatcher_count: 1,
         guest_dispatchers: Vec::new(),
         controls_switches: false,
+        controllers: Default::default(),
     };
     let create_serial = |number: u32| Serial {
         epoch: 0,

@@ -15,6 +15,7 @@ fn create_configuration(parameters: Parameters) -> Configuration {
         dispatcher_count: 2,
         guest_dispatchers: Vec::new(),
         controls_switches: false,
+        controllers: Default::default(),
     }
 }
 

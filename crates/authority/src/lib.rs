@@ -5,6 +5,7 @@
 //! logic, which can only veto, and which no implementation may call.
 
 mod claim;
+mod controller;
 mod encoding;
 mod event;
 mod ids;
@@ -25,6 +26,7 @@ pub use claim::{
     CLAIM_DURATION_MS, ClaimKind, Holder, MAX_CLAIM_EXPIRY_COUNT, MAX_DEPENDENCY_COUNT,
     TICKET_LIFETIME_MS, Ticket, TicketEntry, Withholding, YieldOrder,
 };
+pub use controller::{ControllerPayload, Controllers, MAX_CONTROLLED_SWITCH_COUNT};
 pub use encoding::{DecodeError, Encoding};
 pub use event::{ChangeConflict, CommandHeader, Recovery};
 pub use ids::{Device, DispatcherId, RestrictionId, TrainId};
@@ -82,6 +84,8 @@ pub struct Configuration {
     pub guest_dispatchers: Vec<DispatcherId>,
     /// Whether the cluster sets and proves switches (rules 31 to 34). No change turns it off.
     pub controls_switches: bool,
+    /// The identifiers below `dispatcher_count` that are switch controllers. Only execution reads it.
+    pub controllers: Controllers,
 }
 
 impl Configuration {

@@ -17,6 +17,7 @@ fn build_configuration() -> Configuration {
         dispatcher_count: 2,
         guest_dispatchers: Vec::new(),
         controls_switches: false,
+        controllers: Default::default(),
     }
 }
 

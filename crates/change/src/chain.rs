@@ -1,6 +1,6 @@
 //! The signed chain of configurations.
 
-use crate::{ClusterReply, Link, SignedLink};
+use crate::{AddedRoles, ClusterReply, Link, SignedLink};
 use std::sync::Arc;
 use vumara_authority::Encoding;
 use vumara_layout::LayoutChange;
@@ -13,8 +13,8 @@ pub struct PublishedChange {
     pub signed_link: SignedLink,
     /// The layout's difference. A reader that needs only keys and addresses does not fetch it.
     pub layout: Option<LayoutChange>,
-    /// [`crate::Change::added_guest_count`], which is fetched with `layout`.
-    pub added_guest_count: Option<u32>,
+    /// [`crate::Change::roles`], which is fetched with `layout`.
+    pub roles: Option<AddedRoles>,
 }
 
 impl From<SignedLink> for PublishedChange {
@@ -22,7 +22,7 @@ impl From<SignedLink> for PublishedChange {
         Self {
             signed_link,
             layout: None,
-            added_guest_count: None,
+            roles: None,
         }
     }
 }

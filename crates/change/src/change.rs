@@ -1,9 +1,9 @@
 //! What operators prepare and dispatchers confirm.
 
-use crate::{ReplicaChange, UpgradeChange};
+use crate::{AddedRoles, ReplicaChange, UpgradeChange};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
-use vumara_authority::{DispatcherId, Encoding, Parameters};
+use vumara_authority::{BlockId, DispatcherId, Encoding, Parameters};
 use vumara_layout::LayoutChange;
 use vumara_protocol::{ClusterId, Digest, HashDomain, PublicKey, ReplicaId};
 
@@ -54,8 +54,8 @@ pub struct Change {
     pub amendment: Amendment,
     /// The track's difference. It must lead to `amendment.layout_digest`.
     pub layout: LayoutChange,
-    /// How many of the added dispatchers are guests. They have the highest identifiers.
-    pub added_guest_count: u32,
+    /// Which of the added dispatchers are guests or controllers.
+    pub roles: AddedRoles,
     /// The release that the replicas run afterwards. Such a change alters nothing else.
     pub upgrade: Option<UpgradeChange>,
 }
@@ -72,9 +72,12 @@ impl Change {
 
     /// Iterates over the added guests in ascending order.
     pub fn iter_added_guests(&self) -> impl Iterator<Item = DispatcherId> + use<> {
-        let [.., dispatcher_count] = self.amendment.device_counts;
-        (dispatcher_count.saturating_sub(self.added_guest_count)..dispatcher_count)
-            .map(DispatcherId)
+        self.roles.iter_guests(self.amendment.device_counts[2])
+    }
+
+    /// Iterates over the added controllers in ascending order.
+    pub fn iter_added_controllers(&self) -> impl Iterator<Item = (DispatcherId, BlockId)> {
+        self.roles.iter_controllers(self.amendment.device_counts[2])
     }
 
     /// Returns whether the layout changes.
@@ -94,6 +97,7 @@ impl Change {
         if (&other_parameters, amendment.device_counts) != (parameters, device_counts)
             || amendment.replica.is_some()
             || self.upgrade.is_some()
+            || self.roles != AddedRoles::default()
             || self.has_layout_change()
         {
             return window_ms;

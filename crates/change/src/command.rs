@@ -171,7 +171,7 @@ pub enum ChangeRefusal {
     )]
     RemovalWaitTooShort { minimum_ms: u64 },
     #[error(
-        "a device count shrinks or exceeds its limit, sensor_count is not block_count, or a guest is no added dispatcher"
+        "a device count shrinks or exceeds its limit, sensor_count is not block_count, or a guest or controller is no added dispatcher"
     )]
     InvalidRoster,
     #[error("the replica's implementation is unknown, or its key is invalid or was used before")]
@@ -219,6 +219,16 @@ pub enum ChangeRefusal {
     GuestDispatcher,
     #[error("an upgrade needs valid trial statements of 5 replicas, and may change nothing else")]
     InvalidUpgrade,
+    #[error(
+        "block={} must have from 1 to {} switches, and no other controller",
+        block.0,
+        vumara_authority::MAX_CONTROLLED_SWITCH_COUNT
+    )]
+    InvalidController { block: BlockId },
+    #[error("block={} has switches, so it needs a controller under switch control", block.0)]
+    MissingController { block: BlockId },
+    #[error("switch control is already on, or the layout has no switches")]
+    InvalidControlStart,
 }
 
 impl From<ChangeConflict> for ChangeRefusal {

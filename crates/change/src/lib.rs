@@ -24,6 +24,7 @@ mod key_schedule;
 mod link;
 mod log;
 mod replica;
+mod roles;
 mod transform;
 mod upgrade;
 
@@ -38,5 +39,6 @@ pub use key_schedule::KeySchedule;
 pub use link::{Link, SignedLink};
 pub use log::{ChangeLog, CommandContext, Configurations, MAX_PROPOSAL_COUNT, Transition};
 pub use replica::{ReplicaAddresses, ReplicaChange};
+pub use roles::{AddedRoles, check_controllers, list_blocks_without_controller};
 pub use transform::derive_configuration;
 pub use upgrade::UpgradeChange;

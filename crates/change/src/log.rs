@@ -84,7 +84,11 @@ impl ChangeLog {
             guest_dispatchers: (initial.guest_dispatchers.iter().copied())
                 .chain(changes.iter().flat_map(Change::iter_added_guests))
                 .collect(),
-            controls_switches: false,
+            controls_switches: initial.controls_switches
+                || changes.iter().any(|it| it.roles.starts_switch_control),
+            controllers: (initial.controllers.iter())
+                .chain(changes.iter().flat_map(Change::iter_added_controllers))
+                .collect(),
         })
     }
 
@@ -121,7 +125,7 @@ impl ChangeLog {
             let decoded = Change::decode(&change.bytes).ok();
             Some(PublishedChange {
                 signed_link: change.signed_link.clone()?,
-                added_guest_count: decoded.as_ref().map(|it| it.added_guest_count),
+                roles: decoded.as_ref().map(|it| it.roles.clone()),
                 layout: decoded.map(|it| it.layout),
             })
         })
@@ -168,7 +172,7 @@ impl ChangeLog {
         let change = Change {
             amendment: link.amendment.clone(),
             layout: Default::default(),
-            added_guest_count: 0,
+            roles: Default::default(),
             upgrade: None,
         };
         self.proposals.clear();

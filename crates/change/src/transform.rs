@@ -1,6 +1,6 @@
 //! Derives the configuration after a change.
 
-use crate::{Change, ChangeRefusal, Link};
+use crate::{Change, ChangeRefusal, Link, check_controllers};
 use std::sync::Arc;
 use vumara_authority::{Configuration, Parameters};
 
@@ -12,7 +12,7 @@ pub fn derive_configuration<'a>(
     initial_parameters: &Parameters,
     earlier_links: impl Iterator<Item = &'a Link>,
 ) -> Result<Configuration, ChangeRefusal> {
-    let amendment = &change.amendment;
+    let (amendment, roles) = (&change.amendment, &change.roles);
     let parameters = amendment.parameters;
     parameters
         .validate_inherited(current.parameters.max_restrictions_per_dispatcher)
@@ -36,11 +36,12 @@ pub fn derive_configuration<'a>(
     if layout.digest() != amendment.layout_digest.0 {
         return Err(ChangeRefusal::InvalidLayout);
     } else if layout.block_count() != sensor_count
-        || change.added_guest_count > dispatcher_count.saturating_sub(current.dispatcher_count)
+        || roles.count_devices() > dispatcher_count.saturating_sub(current.dispatcher_count)
+        || !roles.controller_blocks.is_sorted_by(|a, b| a < b)
     {
         return Err(ChangeRefusal::InvalidRoster);
     }
-    Ok(Configuration {
+    let next = Configuration {
         layout,
         parameters,
         train_count,
@@ -48,6 +49,14 @@ pub fn derive_configuration<'a>(
         guest_dispatchers: (current.guest_dispatchers.iter().copied())
             .chain(change.iter_added_guests())
             .collect(),
-        controls_switches: false,
-    })
+        controls_switches: current.controls_switches || roles.starts_switch_control,
+        controllers: (current.controllers.iter())
+            .chain(change.iter_added_controllers())
+            .collect(),
+    };
+    if roles.starts_switch_control && (current.controls_switches || next.controllers.is_empty()) {
+        return Err(ChangeRefusal::InvalidControlStart);
+    }
+    check_controllers(&next)?;
+    Ok(next)
 }

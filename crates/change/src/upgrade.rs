@@ -60,6 +60,7 @@ impl Change {
         };
         let is_valid = self.amendment == unchanged
             && !self.has_layout_change()
+            && self.roles == Default::default()
             && upgrade.release.is_well_formed()
             && (statement.verify(cluster, &upgrade.trial_signatures, AGREEMENT_QUORUM)).is_ok();
         is_valid.then_some(()).ok_or(ChangeRefusal::InvalidUpgrade)

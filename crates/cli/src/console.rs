@@ -266,9 +266,7 @@ impl Console {
     /// Adds the changes up to `last_number` to `config`, and completes those of which it has only the link.
     pub fn fetch_changes(&mut self, config: &mut ClusterConfig, last_number: u32) -> Result<()> {
         let changes = config.published_changes().iter();
-        let complete_count = changes
-            .take_while(|it| it.added_guest_count.is_some())
-            .count() as u32;
+        let complete_count = changes.take_while(|it| it.roles.is_some()).count() as u32;
         self.saved_number = self.saved_number.min(complete_count);
         for number in complete_count + 1..=last_number {
             config.add_change(self.client.fetch_change(number, self.timeout)?)?;

@@ -58,6 +58,9 @@ pub struct Arguments {
     /// The number of dispatcher consoles of each area
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u32).range(2..=1024))]
     dispatcher_count: u32,
+    /// Set and prove switches, through one controller per block with switches. No change turns this off
+    #[arg(long)]
+    control_switches: bool,
     /// A TOML file that overrides time limits and quotas of the movement-authority rules
     #[arg(long, value_name = "FILE")]
     parameters: Option<PathBuf>,
@@ -201,6 +204,7 @@ impl Arguments {
             (self.parameters.as_deref()).map(|path| read_toml(path, Visibility::Public));
         Ok(InitOptions {
             dispatcher_count: self.dispatcher_count,
+            controls_switches: self.control_switches,
             parameters: parameters.transpose()?.unwrap_or_default(),
             writes_device_keys: !self.no_device_keys,
             ..InitOptions::new(layout, train_count.saturating_add(spare_count), addresses)
@@ -281,6 +285,13 @@ fn print_instructions(
         cluster.roster.sensor_count,
         arguments.dispatcher_count
     )?;
+    if cluster.controls_switches {
+        writeln!(
+            output,
+            "It controls the switches of {} blocks. No train may move in one until its controller runs.",
+            cluster.controller_blocks.len()
+        )?;
+    }
     writeln!(
         output,
         "\nMove each replica's directory to its machine, keep no copy of its data/, and run:"

@@ -130,7 +130,7 @@ impl DispatcherClient {
         Ok(PublishedChange {
             signed_link,
             layout: Some(change.layout),
-            added_guest_count: Some(change.added_guest_count),
+            roles: Some(change.roles),
         })
     }
 

@@ -45,6 +45,8 @@ fn create_config(mock: &MockCluster, epoch: u32, key_set: u32) -> ClusterConfig 
         epoch,
         layout_digest: Digest(LAYOUT_DIGEST),
         rules_digest: Digest::default(),
+        controls_switches: false,
+        controller_blocks: Vec::new(),
         guest_dispatchers: Vec::new(),
         moved_replicas: vec![get_replica(2)],
         recovery_keys: Some(get_recovery_keys(key_set)),

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 
-use vumara_change::{Chain, ChainError, PublishedChange};
+use vumara_change::{AddedRoles, Chain, ChainError, PublishedChange};
 use vumara_layout::{Layout, LayoutChange, LayoutError};
 use vumara_migration::{add_released_successions, decode_released_difference};
 use vumara_protocol::{Digest, HashDomain};
@@ -14,7 +14,7 @@ use crate::ChangeHistory;
 use crate::{ClusterConfig, ConfigError, Visibility, replace_file};
 
 /// The magic and the format version. A Borsh list follows, with two byte strings per change: its
-/// encoded link, and its layout's difference with the number of added guests, if that is known. So a
+/// encoded link, and its layout's difference with its [`AddedRoles`], if those are known. So a
 /// reader can skip the latter.
 const PREAMBLE: &[u8] = b"VUMARACH\x02\0\0\0";
 const RELEASED_PREAMBLE: &[u8] = b"VUMARACH\x01\0\0\0";
@@ -26,16 +26,13 @@ fn encode_difference(change: &PublishedChange) -> io::Result<Vec<u8>> {
     let Some(mut bytes) = change.layout.as_ref().map(borsh::to_vec).transpose()? else {
         return Ok(Vec::new());
     };
-    bytes.extend(
-        change
-            .added_guest_count
-            .into_iter()
-            .flat_map(u32::to_le_bytes),
-    );
+    if let Some(roles) = &change.roles {
+        borsh::to_writer(&mut bytes, roles)?;
+    }
     Ok([&DIFFERENCE_DOMAIN.hash_bytes(&bytes).0[..], &bytes].concat())
 }
 
-fn decode_difference(bytes: &[u8]) -> io::Result<(Option<LayoutChange>, Option<u32>)> {
+fn decode_difference(bytes: &[u8]) -> io::Result<(Option<LayoutChange>, Option<AddedRoles>)> {
     if bytes.is_empty() {
         return Ok((None, None));
     }
@@ -47,8 +44,8 @@ fn decode_difference(bytes: &[u8]) -> io::Result<(Option<LayoutChange>, Option<u
             )
         })?;
     let difference = borsh::BorshDeserialize::deserialize(&mut bytes)?;
-    let added_guest_count = (!bytes.is_empty()).then(|| borsh::from_slice(bytes));
-    Ok((Some(difference), added_guest_count.transpose()?))
+    let roles = (!bytes.is_empty()).then(|| borsh::from_slice(bytes));
+    Ok((Some(difference), roles.transpose()?))
 }
 
 /// Returns the differences of a cluster's `changes`, up to the first that is missing. Unlike
@@ -70,21 +67,22 @@ pub fn read_published_changes(path: &Path) -> Result<Vec<PublishedChange>, Confi
     };
     let (decode_layout, body): (fn(&[u8]) -> _, _) = match bytes.split_at_checked(PREAMBLE.len()) {
         Some((PREAMBLE, body)) => (decode_difference, body),
-        Some((RELEASED_PREAMBLE, body)) => {
-            (|it| Ok((decode_released_difference(it)?, Some(0))), body)
-        }
+        Some((RELEASED_PREAMBLE, body)) => (
+            |it| Ok((decode_released_difference(it)?, Some(AddedRoles::default()))),
+            body,
+        ),
         _ => {
             let message = "expected a file of changes in format version 1 or 2";
             return Err(ConfigError::new(path, message));
         }
     };
     let decode_change = |(number, (link, layout)): (u32, (Vec<u8>, Vec<u8>))| {
-        let (layout, added_guest_count) = decode_layout(&layout)
+        let (layout, roles) = decode_layout(&layout)
             .map_err(|error| io::Error::other(format!("configuration_number={number}: {error}")))?;
         Ok(PublishedChange {
             signed_link: borsh::from_slice(&link)?,
             layout,
-            added_guest_count,
+            roles,
         })
     };
     (borsh::from_slice::<Vec<_>>(body))
@@ -136,7 +134,7 @@ impl ClusterConfig {
     }
 
     /// Verifies and applies `change` if it is the next one. Of a known change, it takes the
-    /// layout's difference and the guests if those were missing.
+    /// layout's difference and the roles if those were missing.
     pub fn add_change(&mut self, change: PublishedChange) -> Result<(), ChainError> {
         let amendment = change.signed_link.decode_link()?.amendment;
         let mut chain = self.to_chain();
@@ -148,9 +146,9 @@ impl ClusterConfig {
             }
             let known = Arc::make_mut(known);
             known.layout = known.layout.take().or(change.layout);
-            if known.added_guest_count.is_none() {
-                known.added_guest_count = change.added_guest_count;
-                self.add_guests(&amendment, change.added_guest_count);
+            if known.roles.is_none() {
+                known.roles.clone_from(&change.roles);
+                self.add_roles(&amendment, change.roles.as_ref());
             }
             return Ok(());
         }
@@ -165,26 +163,34 @@ impl ClusterConfig {
             layout = Some(Default::default());
         }
         let [.., dispatcher_count] = amendment.device_counts;
-        let added_guest_count = (change.added_guest_count)
-            .or((dispatcher_count == self.roster.dispatcher_count).then_some(0));
+        // Only the start of control adds no identifier, and it needs a controller.
+        let may_start_control = !self.controls_switches
+            && (!self.controller_blocks.is_empty()
+                || (history.changes.iter()).any(|it| {
+                    (it.roles.as_ref()).is_none_or(|it| !it.controller_blocks.is_empty())
+                }));
+        let has_no_roles = dispatcher_count == self.roster.dispatcher_count && !may_start_control;
+        let roles = change.roles.or(has_no_roles.then(AddedRoles::default));
         self.apply_amendment(&amendment, chain.current().roster);
-        self.add_guests(&amendment, added_guest_count);
+        self.add_roles(&amendment, roles.as_ref());
         history.chain = chain;
         history.changes.push(Arc::new(PublishedChange {
             layout,
-            added_guest_count,
+            roles,
             ..change
         }));
         self.history = Some(history);
         Ok(())
     }
 
-    /// Lists the last `added_guest_count` dispatchers of `amendment` in `guest_dispatchers`.
-    fn add_guests(&mut self, amendment: &vumara_change::Amendment, added_guest_count: Option<u32>) {
-        let [.., end] = amendment.device_counts;
-        let start = end.saturating_sub(added_guest_count.unwrap_or(0));
+    /// Applies the `roles` of the change with `amendment` to `guest_dispatchers` and `controls_switches`.
+    fn add_roles(&mut self, amendment: &vumara_change::Amendment, roles: Option<&AddedRoles>) {
+        let Some(roles) = roles else {
+            return;
+        };
+        self.controls_switches |= roles.starts_switch_control;
         let guests = &mut self.guest_dispatchers;
-        guests.extend((start..end).map(vumara_authority::DispatcherId));
+        guests.extend(roles.iter_guests(amendment.device_counts[2]));
         guests.sort_unstable();
         guests.dedup();
         self.rules_digest = self.compute_rules_digest();

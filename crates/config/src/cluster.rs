@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use vumara_authority::{Configuration, DispatcherId, Parameters};
+use vumara_authority::{BlockId, Configuration, DispatcherId, Parameters};
 use vumara_change::{KeySchedule, ReplicaAddresses};
 use vumara_layout::Layout;
 use vumara_protocol::{
@@ -48,7 +48,7 @@ pub struct ReplicaEntry {
 /// The public cluster file (`cluster.toml`), which replicas, devices and observers share, after
 /// the published changes. Only [`Self::initial`] may be written to a file.
 ///
-/// Digests protect the layout, the genesis, the roster, the guests and the parameters. Data
+/// Digests protect the layout, the genesis, the roster, the roles and the parameters. Data
 /// directories and audit logs record the public keys in `public-keys-EPOCH.toml`, and refuse
 /// others. `cluster_id` and `epoch` are signed into every message. After a recovery, `replicas` has
 /// the new keys and the current addresses.
@@ -76,6 +76,13 @@ pub struct ClusterConfig {
     /// [`Self::add_change`] adds those of a change.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub guest_dispatchers: Vec<DispatcherId>,
+    /// Whether the cluster sets and proves switches. A change can set it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub controls_switches: bool,
+    /// The blocks of the initial controllers in ascending order. These have the file's last dispatcher
+    /// identifiers. [`Self::list_controllers`] also has those of the changes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub controller_blocks: Vec<BlockId>,
     /// The replicas that have had another address than in the cluster's first file, before this epoch.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub moved_replicas: Vec<ReplicaId>,
@@ -187,6 +194,7 @@ impl ClusterConfig {
                 Vec::from_iter(guests.iter().map(|it| it.0))
             ));
         }
+        self.validate_controller_blocks().or_else(refuse)?;
         let last_link = (self.history.as_ref()).and_then(|it| it.chain.iter_links().next_back());
         let inherited_quota = last_link.map_or(0, |it| {
             it.amendment.parameters.max_restrictions_per_dispatcher
@@ -196,18 +204,20 @@ impl ClusterConfig {
         }
         if self.rules_digest != self.compute_rules_digest() {
             return refuse(format!(
-                "rules_digest does not match: change roster, guest_dispatchers and parameters with `vumara change`, not in this file (found {:?} and {:?})",
+                "rules_digest does not match: change roster, guest_dispatchers, switch control and parameters with `vumara change`, not in this file (found {:?} and {:?})",
                 self.roster, self.parameters
             ));
         }
         Ok(())
     }
 
-    /// Returns the digest of `roster`, `parameters`, and `guest_dispatchers` if there are any.
+    /// Returns the digest of `roster`, `parameters`, and the optional fields up to the last that is present.
     pub fn compute_rules_digest(&self) -> Digest {
-        let bytes = match &self.guest_dispatchers[..] {
-            [] => borsh::to_vec(&(self.roster, self.parameters)),
-            guests => borsh::to_vec(&(self.roster, self.parameters, guests)),
+        let control = (self.controls_switches, &self.controller_blocks[..]);
+        let bytes = match (&self.guest_dispatchers[..], control) {
+            ([], (false, [])) => borsh::to_vec(&(self.roster, self.parameters)),
+            (guests, (false, [])) => borsh::to_vec(&(self.roster, self.parameters, guests)),
+            (guests, _) => borsh::to_vec(&(self.roster, self.parameters, guests, control)),
         };
         let bytes = bytes.expect("writing to a Vec cannot fail");
         HashDomain::new("vumara cluster rules").hash_bytes(&bytes)
@@ -301,7 +311,8 @@ impl ClusterConfig {
             train_count: self.roster.train_count,
             dispatcher_count: self.roster.dispatcher_count,
             guest_dispatchers: self.guest_dispatchers.clone(),
-            controls_switches: false,
+            controls_switches: self.controls_switches,
+            controllers: self.list_controllers(),
         }
     }
 

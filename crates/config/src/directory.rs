@@ -61,6 +61,11 @@ impl ClusterDirectory {
         self.get_device_directory().join("sensors.keys")
     }
 
+    /// Returns the key file of all switch controllers.
+    pub fn get_controller_key_file(&self) -> PathBuf {
+        self.get_device_directory().join("controllers.keys")
+    }
+
     /// Returns the key file of all trains.
     pub fn get_train_key_file(&self) -> PathBuf {
         self.get_device_directory().join("trains.keys")

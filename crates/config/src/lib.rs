@@ -3,6 +3,7 @@
 mod adoption;
 mod changes;
 mod cluster;
+mod controllers;
 mod directory;
 mod file;
 mod issued_generations;

@@ -75,7 +75,7 @@ impl ClusterConfig {
                 replica: None,
             },
             layout: difference,
-            added_guest_count: 0,
+            roles: Default::default(),
             upgrade: None,
         })
     }

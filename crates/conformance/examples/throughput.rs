@@ -69,6 +69,7 @@ impl Workload {
             dispatcher_count: 128,
             guest_dispatchers: Vec::new(),
             controls_switches: false,
+            controllers: Default::default(),
         };
         let mut start = Snapshot::genesis(&configuration);
         for id in 0..block_count / 200 {

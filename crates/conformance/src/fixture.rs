@@ -45,6 +45,7 @@ impl Subject {
             dispatcher_count: 3,
             guest_dispatchers: Vec::new(),
             controls_switches: false,
+            controllers: Default::default(),
         };
         let genesis = Snapshot::genesis(&configuration);
         Fixture {

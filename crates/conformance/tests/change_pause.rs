@@ -42,6 +42,7 @@ fn a_restriction_is_compared_only_with_its_own_successions() {
         guest_dispatchers: Default::default(),
         dispatcher_count: RESTRICTION_COUNT / BLOCK_COUNT,
         controls_switches: false,
+        controllers: Default::default(),
     };
     let current = Configuration {
         layout: Arc::new(layout),

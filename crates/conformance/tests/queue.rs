@@ -84,6 +84,7 @@ fn run_traffic(seed: u64, has_queue: bool) -> Waits {
         dispatcher_count: 0,
         guest_dispatchers: Vec::new(),
         controls_switches: false,
+        controllers: Default::default(),
     };
     let mut snapshot = Snapshot::genesis(&configuration);
     (snapshot.trains.iter_mut().zip(&trains))

@@ -101,6 +101,7 @@ fn record_history(
         dispatcher_count: 2,
         guest_dispatchers: Vec::new(),
         controls_switches: false,
+        controllers: Default::default(),
     };
     let genesis = create_genesis(&configuration);
     let verifier =

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use vumara_authority::Parameters;
-use vumara_change::{Link, PublishedChange};
+use vumara_change::{AddedRoles, Link, PublishedChange};
 use vumara_layout::{BlockId, Layout, LayoutChange};
 use vumara_protocol::DeviceRoster;
 
@@ -56,6 +56,16 @@ impl Header {
         Ok(())
     }
 
+    /// Adds the controllers and the start of control of the change with `link`. It is idempotent.
+    pub fn add_roles(&mut self, link: &Link, roles: &AddedRoles) {
+        (self.controllers).extend(roles.iter_controllers(link.amendment.device_counts[2]));
+        self.controllers.sort_unstable();
+        self.controllers.dedup();
+        if roles.starts_switch_control {
+            self.first_controlled_height = Some(link.height + 1);
+        }
+    }
+
     pub(crate) fn add_published_changes(
         &mut self,
         changes: &[PublishedChange],
@@ -71,6 +81,9 @@ impl Header {
                     "a link or a layout is missing",
                 ));
             };
+            if let Some(roles) = &change.roles {
+                self.add_roles(&link, roles);
+            }
             self.add_change(link, difference)?;
         }
         Ok(())

@@ -107,9 +107,9 @@ pub(crate) fn load_clusters(config: &LoadConfig) -> Result<Vec<ClusterConfig>, L
     Ok(clusters.iter().map(|it| it.initial().clone()).collect())
 }
 
-/// Returns the number of dispatchers before the guests.
+/// Returns the number of dispatchers before the guests and controllers.
 pub(crate) fn count_own_dispatchers(cluster: &ClusterConfig) -> u32 {
-    (cluster.guest_dispatchers.first()).map_or(cluster.roster.dispatcher_count, |guest| guest.0)
+    (cluster.guest_dispatchers.first()).map_or(cluster.get_first_controller(), |guest| guest.0)
 }
 
 /// What the threads share if the load drives a network.

@@ -40,7 +40,7 @@ pub enum InputKind {
     Open = 0,
     /// A sensor's state, in `value`.
     Report = 1,
-    /// A train's request, in the payload.
+    /// A train's request or a controller's switch report, in the payload.
     Request = 2,
     /// A dispatcher's command, in the payload.
     Command = 3,
@@ -319,7 +319,7 @@ impl InputRef<'_> {
             (InputKind::Report, DeviceClass::Sensor(_))
             | (InputKind::Command, DeviceClass::Dispatcher(_)) => value < 8,
             (InputKind::Request, DeviceClass::Train(_)) => value <= REQUEST_TRAILER_FLAG,
-            (InputKind::Open, _) => value == 0,
+            (InputKind::Open, _) | (InputKind::Request, DeviceClass::Dispatcher(_)) => value == 0,
             _ => return Err(InputError::WrongKind(device, kind)),
         };
         if !is_value_valid {

@@ -17,7 +17,7 @@ pub enum DeviceClass {
     Sensor(u32),
     /// A train.
     Train(u32),
-    /// A dispatcher console.
+    /// A dispatcher console or a switch controller. The configuration says which.
     Dispatcher(u32),
 }
 
@@ -55,7 +55,7 @@ pub struct DeviceRoster {
     pub sensor_count: u32,
     /// Includes spare train identifiers.
     pub train_count: u32,
-    /// The number of dispatcher consoles.
+    /// The number of dispatcher consoles and switch controllers.
     pub dispatcher_count: u32,
     /// How many of those sensors, trains and dispatchers [`Self::grow_to`] has added.
     #[borsh(skip)]

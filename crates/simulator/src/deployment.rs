@@ -117,6 +117,7 @@ impl Deployment {
             dispatcher_count: DISPATCHER_COUNT,
             guest_dispatchers: Vec::new(),
             controls_switches: false,
+            controllers: Default::default(),
         };
         let genesis = Arc::new(create_genesis(&configuration));
         let cost_ns = Arc::<AtomicU64>::default();

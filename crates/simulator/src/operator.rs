@@ -203,7 +203,7 @@ impl World {
         operator.changes.push(Change {
             amendment,
             layout,
-            added_guest_count: 0,
+            roles: Default::default(),
             upgrade,
         });
     }

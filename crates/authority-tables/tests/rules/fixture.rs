@@ -42,6 +42,7 @@ impl Fixture {
             dispatcher_count: DISPATCHER_COUNT,
             guest_dispatchers: Vec::new(),
             controls_switches: false,
+            controllers: Default::default(),
         };
         let authority = restore(&configuration, &Snapshot::genesis(&configuration));
         Self {

@@ -13,6 +13,7 @@ fn expired_releases_are_discarded() {
         dispatcher_count: 0,
         guest_dispatchers: Vec::new(),
         controls_switches: false,
+        controllers: Default::default(),
     };
     let mut monitor = SafetyMonitor::restore(&configuration, &Snapshot::genesis(&configuration));
     for second in 0..100 {

@@ -120,7 +120,7 @@ pub fn run(config: &ClusterConfig, arguments: Arguments) -> Result<()> {
         change = config.create_change(&layout, difference)?;
     }
     change.upgrade = arguments.upgrade.prepare_upgrade(config)?;
-    change.added_guest_count = arguments.add_guest_dispatchers;
+    change.roles.guest_count = arguments.add_guest_dispatchers;
     let amendment = &mut change.amendment;
     let [_, train_count, dispatcher_count] = &mut amendment.device_counts;
     *train_count = train_count.saturating_add(arguments.add_trains);

@@ -245,5 +245,5 @@ impl KnownConfiguration {
 }
 
 fn is_complete(change: &PublishedChange) -> bool {
-    change.layout.is_some() && change.added_guest_count.is_some()
+    change.layout.is_some() && change.roles.is_some()
 }

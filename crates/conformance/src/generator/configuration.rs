@@ -19,6 +19,7 @@ impl Generator {
                 dispatcher_count: 2,
                 guest_dispatchers: Vec::new(),
                 controls_switches: self.has_switches,
+                controllers: Default::default(),
             };
         }
         let block_count = self.choose(if self.is_sparse {
@@ -43,6 +44,7 @@ impl Generator {
                 .map(DispatcherId)
                 .collect(),
             controls_switches: self.has_switches && self.draw_bool(0.8),
+            controllers: Default::default(),
         }
     }
 

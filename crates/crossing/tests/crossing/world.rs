@@ -126,6 +126,7 @@ impl World {
             dispatcher_count: 2,
             guest_dispatchers: Vec::new(),
             controls_switches: false,
+            controllers: Default::default(),
         };
         let genesis = Snapshot::genesis(&configuration);
         self.areas.push(Area {

@@ -6,7 +6,7 @@ use super::seals::SealState;
 use super::senders::Sender;
 use crate::{Arrival, ConnectionId};
 use arrayvec::ArrayVec;
-use vumara_authority::{Command, Encoding, Request};
+use vumara_authority::{Command, ControllerPayload, Encoding, Request};
 use vumara_change::{ClusterCommand, is_cluster_payload};
 use vumara_consensus::Micros;
 use vumara_protocol::frame::{
@@ -14,8 +14,8 @@ use vumara_protocol::frame::{
     Subscription, UnverifiedInput, sum_input_tags,
 };
 use vumara_protocol::{
-    Challenge, DecodeError, DeviceId, INPUT_HEADER_BYTES, InputError, InputKind, InputRef,
-    TAG_BATCH_LENGTH,
+    Challenge, DecodeError, DeviceClass, DeviceId, INPUT_HEADER_BYTES, InputError, InputKind,
+    InputRef, TAG_BATCH_LENGTH,
 };
 
 /// The buffers that an idle connection keeps before its first valid input.
@@ -277,7 +277,7 @@ impl Connection {
         context: &mut ReceiveContext<'_>,
     ) -> Result<(), ConnectionError> {
         let header = &input.header;
-        match input.validate(&context.verifier.roster) {
+        let class = match input.validate(&context.verifier.roster) {
             // This replica may not have executed the change that adds the device, which resends.
             Err(InputError::UnknownDevice(_)) => {
                 self.limiter.admit_input(header, input.payload.len());
@@ -288,6 +288,9 @@ impl Connection {
         };
         let decoded = match header.kind {
             InputKind::Open | InputKind::Report => Ok(()),
+            InputKind::Request if matches!(class, DeviceClass::Dispatcher(_)) => {
+                ControllerPayload::decode(input.payload).map(drop)
+            }
             InputKind::Request => Request::decode(input.payload).map(drop),
             InputKind::Command if is_cluster_payload(input.payload) => {
                 ClusterCommand::decode(input.payload).map(drop)

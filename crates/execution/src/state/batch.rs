@@ -1,5 +1,5 @@
-//! Executes one batch: session opens, reports, commands, requests, the clear reports that follow an
-//! unacknowledged occupation, and then the commands about the cluster itself.
+//! Executes one batch: session opens, reports, switch reports, commands, requests, the clear reports that
+//! follow an unacknowledged occupation, and then the commands about the cluster itself.
 
 use super::CurrentState;
 use super::admission::Admission;
@@ -9,8 +9,8 @@ use super::requests::execute_requests;
 use crate::ExecutionError;
 use std::sync::Arc;
 use vumara_authority::{
-    Authority, BlockId, Command, CommandReply, Device, DispatcherId, Encoding, Report, SensorState,
-    TrainId,
+    Authority, BlockId, Command, CommandReply, ControllerPayload, Controllers, Device,
+    DispatcherId, Encoding, Report, SensorState, SwitchReportHeader, TrainId,
 };
 use vumara_change::{ClusterCommand, CommandContext, Configurations};
 use vumara_protocol::frame::Acknowledgement;
@@ -68,7 +68,7 @@ impl ExecutedBatch {
         })
     }
 
-    /// Iterates over the answered inputs of trains and dispatchers, in execution order.
+    /// Iterates over the answered inputs of trains, controllers and dispatchers, in execution order.
     pub fn iter_answers(&self) -> impl Iterator<Item = (&Input, &Answer)> + Clone {
         let inputs = (self.answered_indexes.iter()).map(|&index| &self.inputs[index as usize]);
         inputs.zip(self.answers.iter().map(Arc::as_ref))
@@ -82,6 +82,7 @@ struct BatchRun<'a> {
     recorder: Recorder<'a>,
     configurations: &'a mut Configurations,
     retired_flags: &'a [bool],
+    controllers: &'a Controllers,
     /// Deferred to the end of the batch, because they can replace all of the above.
     cluster_commands: Vec<(u32, DispatcherId, ClusterCommand)>,
 }
@@ -164,6 +165,7 @@ impl<'a> BatchRun<'a> {
             },
             configurations: &mut state.configurations,
             retired_flags: &state.retired_flags,
+            controllers: &state.configuration.controllers,
             cluster_commands: Vec::new(),
         }
     }
@@ -171,7 +173,7 @@ impl<'a> BatchRun<'a> {
     fn execute_inputs(&mut self, inputs: &[Input]) -> Result<(), ExecutionError> {
         let mut reports = Vec::with_capacity(inputs.len());
         let mut later_reports = Vec::new();
-        let (mut commands, mut requests) = (Vec::new(), Vec::new());
+        let (mut switch_reports, mut commands, mut requests) = (Vec::new(), Vec::new(), Vec::new());
         let mut previous_slot = None;
         let prefetched =
             (self.admission.table).iter_prefetched(inputs.iter(), |input| input.header.device);
@@ -201,10 +203,23 @@ impl<'a> BatchRun<'a> {
                 (DeviceClass::Train(train), _) => {
                     requests.push((TrainId(train), input_index, input))
                 }
-                (DeviceClass::Dispatcher(index), _) => commands.push((index, input_index, input)),
+                (DeviceClass::Dispatcher(index), kind) => {
+                    match (self.controllers.find_block(DispatcherId(index)), kind) {
+                        (None, InputKind::Command) => commands.push((index, input_index, input)),
+                        (Some(block), InputKind::Request) => {
+                            switch_reports.push((block, input_index, input))
+                        }
+                        // A controller sends no command, and a dispatcher no switch report.
+                        _ => {}
+                    }
+                }
             }
         }
         self.apply_reports(&reports);
+        switch_reports.sort_unstable_by_key(|&(block, ..)| block);
+        for (block, input_index, input) in switch_reports {
+            self.execute_switch_report(input_index, input, block)?;
+        }
         for (dispatcher, input_index, input) in commands {
             self.execute_command(input_index, input, DispatcherId(dispatcher))?;
         }
@@ -255,11 +270,13 @@ impl<'a> BatchRun<'a> {
         let Some(verdict) = self.admission.admit_input(input_index, input) else {
             return Ok(());
         };
-        if let (Outcome::SessionOpened, DeviceClass::Dispatcher(index)) = (verdict.outcome, class)
-            && stored.is_rotation(&input.header)
-        {
-            self.authority.withdraw_proposals(DispatcherId(index));
-            self.configurations.withdraw_proposal(DispatcherId(index));
+        if let (Outcome::SessionOpened, DeviceClass::Dispatcher(index)) = (verdict.outcome, class) {
+            if let Some(block) = self.controllers.find_block(DispatcherId(index)) {
+                self.recorder.decision.extend(block.0.to_le_bytes());
+            } else if stored.is_rotation(&input.header) {
+                self.authority.withdraw_proposals(DispatcherId(index));
+                self.configurations.withdraw_proposal(DispatcherId(index));
+            }
         }
         if let (Outcome::SessionOpened, DeviceClass::Train(train)) = (verdict.outcome, class) {
             let reply = self.authority.open_session(TrainId(train));
@@ -271,6 +288,32 @@ impl<'a> BatchRun<'a> {
             });
             self.recorder.encode_reply(&reply)?;
         }
+        self.recorder
+            .record_answer(input, input.compute_digest(), verdict);
+        Ok(())
+    }
+
+    fn execute_switch_report(
+        &mut self,
+        input_index: u32,
+        input: &Input,
+        block: BlockId,
+    ) -> Result<(), ExecutionError> {
+        let Ok(payload) = ControllerPayload::decode(input.payload()) else {
+            return Ok(());
+        };
+        let Some(verdict) = self.admission.admit_input(input_index, input) else {
+            return Ok(());
+        };
+        let (timestamps, report) = (&self.admission.timestamps, &payload.report);
+        let header = SwitchReportHeader {
+            block,
+            timestamp_ms: timestamps.date_report(payload.observation_height),
+            detection_timestamp_ms: timestamps.date_request(input.header.reference_height),
+        };
+        let reply = self.authority.apply_switch_report(&header, report);
+        (self.recorder.monitor).check_switch_report(&header, report, &reply)?;
+        self.recorder.encode_reply(&reply)?;
         self.recorder
             .record_answer(input, input.compute_digest(), verdict);
         Ok(())
@@ -322,8 +365,10 @@ impl<'a> BatchRun<'a> {
             Device::Sensor(block) => DeviceClass::Sensor(block.0),
             Device::Train(train) => DeviceClass::Train(train.0),
             Device::Dispatcher(dispatcher) => DeviceClass::Dispatcher(dispatcher.0),
-            // No roster has controllers, so there are no keys to revoke.
-            Device::Controller(_) => return,
+            Device::Controller(block) => match self.controllers.find_controller(block) {
+                Some(controller) => DeviceClass::Dispatcher(controller.0),
+                None => return,
+            },
         }) else {
             return;
         };

@@ -28,7 +28,7 @@ use super::{LastAnswers, get_roster};
 use crate::ExecutionError;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
-use vumara_authority::{CommandReply, Configuration, Encoding, Snapshot, TrainReply};
+use vumara_authority::{CommandReply, Configuration, Encoding, Snapshot, SwitchReply, TrainReply};
 use vumara_change::{Chain, ChangeLog, ClusterReply};
 use vumara_migration::{read_released_changes, read_released_version};
 use vumara_protocol::{
@@ -330,7 +330,9 @@ impl<'a> ImageReader<'a> {
             (_, InputKind::Command) => {
                 CommandReply::decode(decision).is_ok() || ClusterReply::decode(decision).is_ok()
             }
-            _ => decision.is_empty(),
+            (_, InputKind::Request) => SwitchReply::decode(decision).is_ok(),
+            // A controller's opening states its block.
+            _ => [0, size_of::<u32>()].contains(&decision.len()),
         };
         if !is_valid {
             return Err(format!(

@@ -48,6 +48,7 @@ impl Deployment {
             dispatcher_count: roster.dispatcher_count,
             guest_dispatchers: Vec::new(),
             controls_switches: false,
+            controllers: Default::default(),
         };
         let genesis = Arc::new(create_genesis(&configuration));
         let public_keys = std::array::from_fn(|index| get_signing_key(index).public_key());

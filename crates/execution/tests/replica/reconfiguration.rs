@@ -112,7 +112,7 @@ impl Fixture {
         Change {
             amendment,
             layout,
-            added_guest_count: 0,
+            roles: Default::default(),
             upgrade: None,
         }
     }
@@ -467,10 +467,10 @@ fn only_added_dispatchers_become_guests_and_a_snapshot_keeps_them() {
     let mut fixture = Fixture::start(get_tables());
     let first_added = fixture.get_state().configuration().dispatcher_count;
     let mut change = fixture.prepare_change(LayoutChange::default(), |it| it.device_counts[2] += 2);
-    change.added_guest_count = 3;
+    change.roles.guest_count = 3;
     let refusal = ClusterReply::Refused(ChangeRefusal::InvalidRoster);
     assert_eq!(fixture.confirm_change(&change), refusal);
-    change.added_guest_count = 1;
+    change.roles.guest_count = 1;
     fixture.apply_change(&change);
     fixture.apply_change(
         &fixture.prepare_change(LayoutChange::default(), |it| it.device_counts[2] += 1),

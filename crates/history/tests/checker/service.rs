@@ -96,6 +96,7 @@ impl Service {
         let is_area = layout.borders().len() > 0;
         let configuration = Configuration {
             controls_switches: false,
+            controllers: Default::default(),
             // An area has a neighbour, whose dispatcher is the last.
             guest_dispatchers: Vec::from_iter(is_area.then_some(DispatcherId(2))),
             layout: Arc::new(layout),
@@ -248,7 +249,7 @@ impl Service {
         let change = Change {
             amendment: self.create_link(parameters).amendment,
             layout: Default::default(),
-            added_guest_count: 0,
+            roles: Default::default(),
             upgrade: None,
         };
         let payload = ClusterCommand::split_change(&change)[0].encode();

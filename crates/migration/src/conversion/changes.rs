@@ -36,7 +36,7 @@ fn convert_log(
         let mut change = current::Change {
             amendment: convert_amendment(&change.amendment),
             layout: convert_layout_change(&change.layout),
-            added_guest_count: 0,
+            roles: Default::default(),
             upgrade: None,
         };
         if let Some(replacements) = replacements.next() {

@@ -122,6 +122,8 @@ impl BatchRun<'_> {
                 }
                 (_, InputKind::Open) => self.execute_open(input_index, input, class),
                 (DeviceClass::Train(train), _) => requests.push((train, input_index, input)),
+                // The releases had no switch controllers.
+                (DeviceClass::Dispatcher(_), InputKind::Request) => {}
                 (DeviceClass::Dispatcher(index), _) => commands.push((index, input_index, input)),
             }
         }

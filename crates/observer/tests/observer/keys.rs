@@ -187,7 +187,7 @@ fn shows_the_layout_of_an_unpublished_change() {
             &Change {
                 amendment,
                 layout,
-                added_guest_count: 0,
+                roles: Default::default(),
                 upgrade: None,
             },
         );
@@ -207,7 +207,7 @@ fn starts_no_segment_with_the_old_key_of_an_unpublished_link() {
         let change = Change {
             amendment: create_amendment(&script.chain),
             layout: Default::default(),
-            added_guest_count: 0,
+            roles: Default::default(),
             upgrade: None,
         };
         apply_unpublished_change(&mut script.chain, &change);
@@ -256,7 +256,7 @@ fn start_replicas_with_new_key(publication_height: Option<u64>) -> Arc<RwLock<Sc
         let change = Change {
             amendment: create_amendment(chain),
             layout: Default::default(),
-            added_guest_count: 0,
+            roles: Default::default(),
             upgrade: None,
         };
         apply_unpublished_change(chain, &change);

@@ -86,7 +86,7 @@ impl Fixture {
         let change = Change {
             amendment: self.create_amendment(),
             layout: Default::default(),
-            added_guest_count: 0,
+            roles: Default::default(),
             upgrade: None,
         };
         let tag = vumara_protocol::get_layout_tag(&self.cluster.config.layout_digest.0);

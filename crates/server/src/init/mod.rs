@@ -35,6 +35,8 @@ pub struct InitOptions {
     pub train_count: u32,
     /// The number of dispatcher consoles, without guests.
     pub dispatcher_count: u32,
+    /// Whether the cluster sets and proves switches. Each block with switches then has a controller.
+    pub controls_switches: bool,
     /// The time limits and quotas of the movement-authority rules.
     pub parameters: Parameters,
     /// By replica index.
@@ -56,6 +58,7 @@ impl InitOptions {
             layout,
             train_count,
             dispatcher_count: 8,
+            controls_switches: false,
             parameters: Parameters::default(),
             addresses,
             implementations: assign_implementations(),
@@ -167,7 +170,12 @@ fn write_cluster(
         implementation: options.implementations[index.index()].clone(),
         addresses: options.addresses[index.index()],
     };
-    let dispatcher_count = options.dispatcher_count.saturating_add(guest_count);
+    let layout = &options.layout;
+    let is_controlled =
+        |it: &_| options.controls_switches && !layout.block_switches(*it).is_empty();
+    let controller_blocks = Vec::from_iter(layout.blocks().filter(is_controlled));
+    let first_controller = options.dispatcher_count.saturating_add(guest_count);
+    let dispatcher_count = first_controller.saturating_add(controller_blocks.len() as u32);
     let mut cluster = ClusterConfig {
         history: None,
         path: final_cluster_file.to_owned(),
@@ -180,8 +188,10 @@ fn write_cluster(
         layout_digest: Digest(options.layout.digest()),
         rules_digest: Digest::default(),
         guest_dispatchers: Vec::from_iter(
-            (options.dispatcher_count..dispatcher_count).map(DispatcherId),
+            (options.dispatcher_count..first_controller).map(DispatcherId),
         ),
+        controls_switches: options.controls_switches,
+        controller_blocks,
         roster: DeviceRoster {
             sensor_count: options.layout.block_count(),
             train_count: options.train_count,
@@ -200,7 +210,9 @@ fn write_cluster(
     // Validation bounds the roster, so it precedes the allocation of the genesis state.
     cluster.validate()?;
     cluster.check_diversity()?;
-    let genesis = create_genesis(&cluster.to_authority_configuration(Arc::clone(&options.layout)));
+    let configuration = cluster.to_authority_configuration(Arc::clone(layout));
+    vumara_change::check_controllers(&configuration)?;
+    let genesis = create_genesis(&configuration);
     cluster.genesis = genesis.checkpoint;
 
     cluster.recovery_keys = Some(create_recovery_keys(directory, cluster_id, 0)?);
@@ -225,11 +237,7 @@ fn write_cluster(
         &ObserverKeys::derive(&provisioning, 0),
     )?;
     if options.writes_device_keys {
-        let roster_without_guests = DeviceRoster {
-            dispatcher_count: options.dispatcher_count,
-            ..cluster.roster
-        };
-        write_device_files(directory, &roster_without_guests, &provisioning)?;
+        write_device_files(directory, &cluster, options.dispatcher_count, &provisioning)?;
     }
     Ok(provisioning)
 }
@@ -309,11 +317,14 @@ fn write_replica(
     Ok(write_toml(&config.key_file, Visibility::Secret, keys)?)
 }
 
+/// Writes no keys of guests, who follow the first `own_dispatcher_count` dispatchers.
 fn write_device_files(
     directory: &ClusterDirectory,
-    roster: &DeviceRoster,
+    cluster: &ClusterConfig,
+    own_dispatcher_count: u32,
     provisioning: &ProvisioningKeys,
 ) -> Result<()> {
+    let roster = &cluster.roster;
     fs::create_dir(directory.get_device_directory())?;
     let write_file = |path: &Path, devices: Range<u32>| {
         let keys = devices.map(|device| provisioning.derive_keys(DeviceId(device), 0));
@@ -327,7 +338,13 @@ fn write_device_files(
         &directory.get_train_key_file(),
         roster.sensor_count..first_dispatcher,
     )?;
-    for (index, device) in (0..roster.dispatcher_count).zip(first_dispatcher..) {
+    if !cluster.controller_blocks.is_empty() {
+        write_file(
+            &directory.get_controller_key_file(),
+            first_dispatcher + cluster.get_first_controller()..roster.device_count(),
+        )?;
+    }
+    for (index, device) in (0..own_dispatcher_count).zip(first_dispatcher..) {
         write_file(
             &directory.get_dispatcher_key_file(index),
             device..device + 1,

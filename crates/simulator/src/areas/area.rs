@@ -181,6 +181,8 @@ fn create_cluster_file(
         epoch,
         layout_digest: Digest(deployment.configuration.layout.digest()),
         rules_digest: Digest::default(),
+        controls_switches: false,
+        controller_blocks: Vec::new(),
         guest_dispatchers: Vec::new(),
         moved_replicas: Vec::new(),
         recovery_keys: old.recovery_keys,

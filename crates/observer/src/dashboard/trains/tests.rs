@@ -19,6 +19,7 @@ fn classify_train(
         dispatcher_count: 2,
         guest_dispatchers: Vec::new(),
         controls_switches: false,
+        controllers: Default::default(),
     };
     let create_block = |(index, &detection)| HeldBlock {
         segment: SegmentId(2 * index as u32),
