@@ -37,6 +37,26 @@ fn layout_depends_only_on_the_parameters() {
 }
 
 #[test]
+fn exactly_the_blocks_where_tracks_join_have_a_switch_and_line_speeds() {
+    let layout = generate(3000, 1, 1.0);
+    for block in layout.blocks() {
+        let mut boundaries = Vec::from_iter(layout.block_links(block).flat_map(<[_; 2]>::from));
+        boundaries.sort_unstable();
+        boundaries.dedup();
+        let has_switch = boundaries.len() == 3;
+        assert_eq!(layout.block_switches(block).len(), usize::from(has_switch));
+        for segment in layout.block_segments(block) {
+            assert_eq!(layout.segment_line_speed_kmh(segment).is_some(), has_switch);
+        }
+    }
+    assert!(
+        layout
+            .blocks()
+            .any(|it| !layout.block_switches(it).is_empty())
+    );
+}
+
+#[test]
 fn zipf_exponent_sets_the_hub_sizes() {
     let compute_size_ratio = |exponent| {
         let mut line_counts = BTreeMap::new();

@@ -1,4 +1,4 @@
-//! Simulated trains and sensors.
+//! Simulated trains, sensors and switches.
 //!
 //! A [`Plan`] assigns trains to cyclic routes on a layout. A [`Railway`] simulates one [`Region`]
 //! of it without I/O. The caller advances time, reports sensor states, sends each train's requested
@@ -23,6 +23,13 @@
 //! A train is up to 200 m long, runs at 120 to 180 km/h or the line speed, and dwells for 20 to 40
 //! s. It moves on the client's permission, and without one brakes within its blocks. It collides if
 //! it enters a block that contains another, whatever was granted.
+//!
+//! # Switches
+//!
+//! Only those of [controlled blocks](Railway::add_controlled_blocks) are simulated. Each takes 3 to
+//! 6 s to move, and trains ask for track that much earlier. Whatever was granted, a train derails if it
+//! enters a block in which a switch moves, or is not locked as its segment needs, and if a switch of
+//! a block under it moves. It then stands for ever.
 
 mod error;
 mod long_distance;
@@ -33,6 +40,7 @@ mod route;
 mod route_search;
 mod simulation;
 mod statistics;
+mod switches;
 mod train;
 
 pub use error::RailwayError;
@@ -40,3 +48,4 @@ pub use plan::{Plan, count_train_capacity, suggest_train_count};
 pub use region::Region;
 pub use simulation::{Railway, Rescue};
 pub use statistics::Statistics;
+pub use switches::{SwitchFailure, SwitchReading};

@@ -19,6 +19,10 @@ pub struct Statistics {
     /// How often a train entered a block that another train physically occupied, other than to
     /// couple on sight, or ran into the train that it was to couple to.
     pub collision_count: u64,
+    /// The movements that controllers have begun since the odometers were reset.
+    pub switch_move_count: u64,
+    /// Trains that entered a moving or wrongly set switch, or under which one moved.
+    pub derailment_count: u64,
     /// Trains that entered at least one block.
     pub moved_train_count: u64,
     /// Trains that entered a block that another train had left, and so released.
@@ -38,6 +42,8 @@ impl std::iter::Sum for Statistics {
             junction_entry_count: total.junction_entry_count + part.junction_entry_count,
             border_crossing_count: total.border_crossing_count + part.border_crossing_count,
             collision_count: total.collision_count + part.collision_count,
+            switch_move_count: total.switch_move_count + part.switch_move_count,
+            derailment_count: total.derailment_count + part.derailment_count,
             moved_train_count: total.moved_train_count + part.moved_train_count,
             handover_train_count: total.handover_train_count + part.handover_train_count,
             deadlocked_train_count: total.deadlocked_train_count + part.deadlocked_train_count,

@@ -5,6 +5,7 @@ use vumara_layout::{BlockId, SegmentId};
 use crate::occupancy::Occupancy;
 use crate::plan::TrainSpecification;
 use crate::route::{Circuit, MAX_PATH_LENGTH};
+use crate::switches::{MAX_MOVE_DURATION_S, Switches};
 
 /// A train that is this close to its stopping point has reached it.
 const STOP_TOLERANCE_M: f64 = 0.01;
@@ -22,6 +23,8 @@ pub(crate) enum Condition {
     Failed,
     /// It is part of its rescuer, whose length stays the same.
     Coupled,
+    /// It stands for ever.
+    Derailed,
 }
 
 pub(crate) struct Train {
@@ -180,7 +183,13 @@ impl Train {
     }
 
     /// Simulates `interval_s`. Without permission the train brakes; it never stops instantly.
-    pub fn advance(&mut self, interval_s: f64, circuit: &Circuit, occupancy: &mut Occupancy) {
+    pub fn advance(
+        &mut self,
+        interval_s: f64,
+        circuit: &Circuit,
+        occupancy: &mut Occupancy,
+        switches: &Switches,
+    ) {
         if self.condition != Condition::Working {
             return;
         }
@@ -210,14 +219,20 @@ impl Train {
             .max(self.speed_m_s - speed_loss_m_s);
         if self.speed_m_s > 0.0 {
             self.standstill_s = 0.0;
-            self.move_forward(self.speed_m_s * interval_s, circuit, occupancy);
+            self.move_forward(self.speed_m_s * interval_s, circuit, occupancy, switches);
         } else {
             self.standstill_s += interval_s;
             self.advance_dwell(interval_s, circuit);
         }
     }
 
-    fn move_forward(&mut self, distance_m: f64, circuit: &Circuit, occupancy: &mut Occupancy) {
+    fn move_forward(
+        &mut self,
+        distance_m: f64,
+        circuit: &Circuit,
+        occupancy: &mut Occupancy,
+        switches: &Switches,
+    ) {
         self.distance_m += distance_m;
         self.stop_distance_m -= distance_m;
         self.head_remaining_m -= distance_m;
@@ -233,6 +248,9 @@ impl Train {
             occupancy.area_distances_m[step.area.index()] += u64::from(step.length_m);
             let sighted_train = self.sighted_train.map(|(train, _)| train);
             self.has_handover |= occupancy.enter_block(step.block, self.index, sighted_train);
+            if !switches.is_passable(step.segment) {
+                self.condition = Condition::Derailed;
+            }
         }
         if self.rear_remaining_m < 0.0 {
             occupancy.releasing_trains.push(self.index);
@@ -283,8 +301,18 @@ impl Train {
 
     /// The path from the rear, with marks. Only a recall moves the path's end backward, so no other
     /// request releases a block ahead of the train.
-    pub fn build_request(&self, circuit: &Circuit, motion_speedup: f64) -> Vec<(SegmentId, bool)> {
-        let lead_time_s = REQUEST_LEAD_TIME_S * motion_speedup;
+    pub fn build_request(
+        &self,
+        circuit: &Circuit,
+        motion_speedup: f64,
+        switches: &Switches,
+    ) -> Vec<(SegmentId, bool)> {
+        let switch_time_s = if switches.is_empty() {
+            0.0
+        } else {
+            MAX_MOVE_DURATION_S
+        };
+        let lead_time_s = REQUEST_LEAD_TIME_S * motion_speedup + switch_time_s;
         let approach_distance_m = self.compute_approach_distance_m(self.speed_m_s, lead_time_s);
         let path_distance_m =
             self.compute_approach_distance_m(self.specification.max_speed_m_s, lead_time_s);

@@ -3,6 +3,7 @@
 #[path = "../../layout-import/tests/third_party/files.rs"]
 mod files;
 mod model;
+mod switches;
 
 use std::sync::Arc;
 use std::time::Duration;

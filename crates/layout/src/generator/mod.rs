@@ -8,6 +8,8 @@
 //! passes the termini joins about half of them instead. The block count is at least 32, and 3 times
 //! the train count. Hub `k`, with blocks `Hk-1`, `Hk-2`, ..., has 2 to 48 lines, in proportion to
 //! `k^-exponent`.
+//!
+//! Each block in which two tracks join has one switch. Only its legs have line speeds.
 
 mod arm;
 mod geometry;

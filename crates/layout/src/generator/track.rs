@@ -1,8 +1,34 @@
 //! Appends blocks to tracks that grow outward from a hub.
 
-use crate::{BlockId, BoundaryId, LayoutBuilder, LayoutError, Point, SegmentId};
+use crate::{
+    BlockDetails, BlockId, BoundaryId, LayoutBuilder, LayoutError, LinkDetails, Point, SegmentId,
+    Switch, SwitchPosition,
+};
 
 pub(super) const SWITCH_LENGTH_M: u32 = 60;
+/// The name and the line speed of each position of a switch.
+const SWITCH_LEGS: [(&str, u16); 2] = [("normal", 160), ("reverse", 140)];
+
+/// Returns the details of a block whose two links are the legs of one switch.
+fn create_switch_details() -> BlockDetails {
+    let links = (0..)
+        .zip(SWITCH_LEGS)
+        .map(|(position_index, (_, speed_kmh))| LinkDetails {
+            curve_dm: Vec::new(),
+            line_speeds_kmh: [Some(speed_kmh); 2],
+            switch_positions: vec![SwitchPosition {
+                switch_index: 0,
+                position_index,
+            }],
+        });
+    BlockDetails {
+        switches: vec![Switch {
+            name: "W1".to_owned(),
+            positions: Vec::from(SWITCH_LEGS.map(|(name, _)| name.to_owned())),
+        }],
+        links: links.collect(),
+    }
+}
 
 /// One direction of one line, on one side of a hub.
 #[derive(Clone)]
@@ -85,6 +111,10 @@ impl<'a> TrackWriter<'a> {
                 .push(SegmentId(first_segment.0 + 2 * (links.len() as u32 - 1)));
             track.end_boundary = end_boundary;
         }
-        self.add_named_block(length_m, &links)
+        let block = self.add_named_block(length_m, &links)?;
+        if matches!(links[..], [first, second] if first.0 == second.0 || first.1 == second.1) {
+            self.builder.set_details(block, create_switch_details())?;
+        }
+        Ok(block)
     }
 }

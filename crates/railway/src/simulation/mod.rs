@@ -1,6 +1,7 @@
 //! The physical simulation of one region.
 
 mod failures;
+mod switch_control;
 
 use std::collections::HashSet;
 use std::ops::Range;
@@ -12,7 +13,8 @@ use vumara_layout::{AreaId, BlockId, SegmentId};
 use crate::occupancy::Occupancy;
 use crate::route::{Circuit, Step};
 use crate::statistics::count_deadlocked;
-use crate::train::Train;
+use crate::switches::Switches;
+use crate::train::{Condition, Train};
 use crate::{Plan, RailwayError, Region, Statistics};
 
 pub use failures::Rescue;
@@ -23,7 +25,7 @@ const MAX_INTERVAL_S: f64 = 0.5;
 const STALL_REAL_TIME_S: f64 = 60.0;
 const STALL_SIMULATED_TIME_S: f64 = 600.0;
 
-/// The trains and sensors of one [`Region`].
+/// The trains, sensors and switches of one [`Region`].
 ///
 /// Trains are identified by their index in the whole plan. Methods may panic on a train or block
 /// of another region.
@@ -32,6 +34,7 @@ pub struct Railway {
     train_indexes: Range<u32>,
     trains: Vec<Train>,
     occupancy: Occupancy,
+    switches: Switches,
     motion_speedup: f64,
     /// Those that are not complete.
     rescues: Vec<Rescue>,
@@ -69,6 +72,7 @@ impl Railway {
         let trains = region.trains.clone().map(place_train).collect();
         occupancy.sensor_changes.clear();
         Ok(Self {
+            switches: Switches::new(plan.layout().clone()),
             plan,
             train_indexes: region.trains.clone(),
             trains,
@@ -87,18 +91,21 @@ impl Railway {
         let simulated_s = elapsed.as_secs_f64() * self.motion_speedup;
         self.occupancy.releasing_trains.clear();
         let interval_count = (simulated_s / MAX_INTERVAL_S).ceil();
+        let interval_s = simulated_s / interval_count;
         for _ in 0..interval_count as u64 {
             self.advance_rescues();
             for train in &mut self.trains {
                 let circuit = &self.plan.circuits[train.specification.circuit_index as usize];
-                train.advance(simulated_s / interval_count, circuit, &mut self.occupancy);
+                train.advance(interval_s, circuit, &mut self.occupancy, &self.switches);
             }
+            self.switches.advance(interval_s);
         }
     }
 
-    /// Restarts [`Statistics::distance_m`] and the counts of junctions and borders at 0.
+    /// Restarts [`Statistics::distance_m`] and the counts of junctions, borders and switch movements at 0.
     pub fn reset_odometers(&mut self) {
         self.occupancy.area_distances_m.fill(0);
+        self.switches.move_count = 0;
         for train in &mut self.trains {
             train.distance_m = 0.0;
             (train.junction_entry_count, train.border_crossing_count) = (0, 0);
@@ -162,7 +169,7 @@ impl Railway {
     pub fn requested_path(&self, train: u32) -> std::vec::IntoIter<(SegmentId, bool)> {
         let circuit = get_circuit(&self.plan, train);
         self.trains[self.get_offset(train)]
-            .build_request(circuit, self.motion_speedup)
+            .build_request(circuit, self.motion_speedup, &self.switches)
             .into_iter()
     }
 
@@ -205,7 +212,7 @@ impl Railway {
     ///
     /// `get_held_path` returns a train's authority, rear first. The train is placed in its last
     /// berth, so the areas of a network may be in any order. A train without authority is placed in a berth that no other train holds, if there is
-    /// one, and must register. If no train has authority, nothing changes.
+    /// one, and must register. The switches lie as the held paths need. If no train has authority, nothing changes.
     pub fn restore_positions<P: AsRef<[SegmentId]>>(
         &mut self,
         get_held_path: impl FnMut(u32) -> P,
@@ -258,6 +265,10 @@ impl Railway {
             let offset = self.get_offset(train);
             self.trains[offset] = state;
         }
+        for &segment in paths.iter().flat_map(AsRef::as_ref) {
+            self.switches.align_with_segment(segment);
+        }
+        self.align_switches_under_trains();
         Ok(())
     }
 
@@ -289,6 +300,8 @@ impl Railway {
             junction_entry_count: self.trains.iter().map(|it| it.junction_entry_count).sum(),
             border_crossing_count: self.trains.iter().map(|it| it.border_crossing_count).sum(),
             collision_count: self.occupancy.collision_count,
+            switch_move_count: self.switches.move_count,
+            derailment_count: count_trains(&|train| train.condition == Condition::Derailed),
             moved_train_count: count_trains(&|train| train.entered_block_count > 0),
             handover_train_count: count_trains(&|train| train.has_handover),
             deadlocked_train_count: count_deadlocked(&blockers),

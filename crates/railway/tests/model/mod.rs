@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
+use vumara_authority::SwitchDetection;
 use vumara_layout::{Layout, SegmentId};
 use vumara_railway::{Plan, Railway, Region, Rescue, Statistics};
 
@@ -22,6 +23,8 @@ pub enum Policy {
     IgnoreAuthority,
     /// Grants one block at a time, whether it is marked or not.
     IgnoreMarks,
+    /// Permits a granted block whatever its switches show.
+    IgnorePositions,
 }
 
 pub struct Model {
@@ -39,6 +42,7 @@ pub struct Model {
     holders: Vec<Option<u32>>,
     is_clear: Vec<bool>,
     rescue: Option<Rescue>,
+    controls_switches: bool,
     tick_count: u32,
     random: ChaCha8Rng,
 }
@@ -63,6 +67,7 @@ impl Model {
             holders: vec![None; block_count],
             is_clear: vec![false; block_count],
             rescue: None,
+            controls_switches: false,
             tick_count: 0,
             random: ChaCha8Rng::seed_from_u64(1),
         };
@@ -85,9 +90,40 @@ impl Model {
         }
     }
 
+    /// Commands the switches of each granted block, and permits it once they are detected.
+    pub fn control_switches(&mut self) {
+        self.controls_switches = true;
+        let has_switches = |block: &_| !self.plan.layout().block_switches(*block).is_empty();
+        (self.railway)
+            .add_controlled_blocks(self.region.blocks.iter().copied().filter(has_switches));
+    }
+
+    fn is_proven(&self, segment: SegmentId) -> bool {
+        let layout = self.plan.layout();
+        let reading = self.railway.read_switches(layout.segment_block(segment));
+        !reading.is_moving
+            && layout.segment_switch_positions(segment).iter().all(|it| {
+                reading.detections[usize::from(it.switch_index)]
+                    == SwitchDetection::Position(it.position_index)
+            })
+    }
+
+    fn permit_held_path(&mut self, train: u32) {
+        let held_path = &self.held_paths[train as usize];
+        let checks_positions = self.controls_switches && self.policy != Policy::IgnorePositions;
+        let end_index = (held_path
+            .iter()
+            .position(|&it| checks_positions && !self.is_proven(it)))
+        .unwrap_or(held_path.len());
+        (self.railway).set_permitted_path(train, &held_path[..end_index]);
+    }
+
     /// Discards the railway, as a kill does, and resumes from the held paths.
     pub fn restart(&mut self) {
         self.railway = Railway::new(self.plan.clone(), &self.region, self.motion_speedup).unwrap();
+        if self.controls_switches {
+            self.control_switches();
+        }
         self.railway
             .restore_positions(|train| &self.held_paths[train as usize])
             .unwrap();
@@ -115,6 +151,11 @@ impl Model {
             self.railway.advance(TICK);
             for (block, is_occupied) in self.railway.drain_sensor_changes() {
                 self.is_clear[block.index()] = !is_occupied;
+            }
+            for block in self.railway.take_switch_changes() {
+                if let Some(holder) = self.holders[block.index()] {
+                    self.permit_held_path(holder);
+                }
             }
             let phase = self.tick_count % TICKS_PER_PERIOD;
             // The multipliers keep the phases of neighbours apart.
@@ -156,9 +197,11 @@ impl Model {
         let held_count = self.held_paths[train as usize].len();
         self.execute_request(train, &path, &marks);
         let is_lost = self.policy == Policy::Lossy && self.random.random();
+        match is_lost {
+            true => self.railway.set_permitted_path(train, &[]),
+            false => self.permit_held_path(train),
+        }
         let held_path = &self.held_paths[train as usize];
-        self.railway
-            .set_permitted_path(train, if is_lost { &[] } else { held_path });
         if self.railway.is_yielding(train) {
             assert!(
                 held_path.len() < held_count,
@@ -218,6 +261,10 @@ impl Model {
         }
         for block in &blocks[..granted_count] {
             self.holders[block.index()] = Some(train);
+        }
+        for index in kept.len()..granted_count {
+            (self.railway)
+                .move_switches(blocks[index], layout.segment_switch_positions(path[index]));
         }
         self.held_paths[train as usize] = path[..granted_count].to_vec();
     }
