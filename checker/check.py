@@ -81,7 +81,7 @@ def check_order(
     holdings.check_recalls()
     holdings.check_obstacles(detections)
     for operation in operations:
-        if operation.kind == Kind.REQUEST and operation.device in header.controller_blocks:
+        if operation.kind != Kind.COMMAND and operation.device in header.controller_blocks:
             switches.add_input(header.controller_blocks[operation.device], operation)
     switches.check_blocks()
     check_freshness(reports, detections, report)

@@ -180,7 +180,11 @@ class SwitchChecker:
         )
 
     def add_input(self, block: int, operation: Operation) -> None:
-        """Adds a report of the controller of `block`. The holdings must be complete."""
+        """Adds an open or report of the controller of `block`. The holdings must be complete."""
+        if operation.kind == Kind.OPEN:
+            if operation.decision not in (None, block.to_bytes(4, "little")):
+                self.add_violation("rules", operation, f"the session must state {block=}")
+            return
         try:
             self.add_report(block, operation, *decode_message(SWITCH_REPORT, operation.payload))
         except DecodeError as error:

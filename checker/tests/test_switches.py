@@ -112,7 +112,7 @@ def build_idle() -> HistoryBuilder:
     history.blocks[1]["switch_position_counts"] = [2, 2]
     for segment in history.blocks[1]["segments"]:
         segment["switch_positions"] = [[0, 0]]
-    history.open_session(CONTROLLER)
+    history.open_session(CONTROLLER, encode_u32(1))
     report_switches(history, WRONG, IDLE)
     return history
 
@@ -145,7 +145,7 @@ def build_clamped() -> HistoryBuilder:
 def build_recovered() -> HistoryBuilder:
     history = build_moving()
     recover(history, history.height, False)
-    history.open_session(CONTROLLER)
+    history.open_session(CONTROLLER, encode_u32(1))
     return history
 
 
@@ -238,6 +238,11 @@ CASES: dict[str, tuple[Callable[[], HistoryBuilder], Script, Script, Script, str
         build_idle, do_nothing,
         join_scripts(lose_grant, answer_report(WRONG, encode_execute(5))),
         answer_report(WRONG, encode_execute(5)), "rules",
+    ),
+    "block of a session": (
+        build_idle, do_nothing,
+        lambda it: it.open_session(CONTROLLER, encode_u32(1)),
+        lambda it: it.open_session(CONTROLLER, encode_u32(2)), "rules",
     ),
     "lost command": (
         build_granted, do_nothing,

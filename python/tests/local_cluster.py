@@ -59,14 +59,18 @@ def format_addresses(ports: range) -> str:
 class LocalCluster:
     """A cluster on `layout`, in which the replicas in `liars` send wrong replies."""
 
-    def __init__(self, directory: Path, layout: dict, parameters: str = "", liars=()) -> None:
+    def __init__(
+        self, directory: Path, layout: dict, parameters: str = "", liars=(), init_options=()
+    ) -> None:
         (directory / "layout.json").write_text(json.dumps(layout))
         (directory / "parameters.toml").write_text(f"# Overrides\n{parameters}")
         ports, port_lock = reserve_ports(7 * PORTS_PER_REPLICA)
         addresses = format_addresses(ports)
         command = [build_programs()["vumara"], "init", "--output=cluster", "--layout=layout.json"]
         command += ["--parameters=parameters.toml", "--train-count=2", f"--addresses={addresses}"]
-        subprocess.run(command, cwd=directory, check=True, stdout=subprocess.DEVNULL)
+        subprocess.run(
+            [*command, *init_options], cwd=directory, check=True, stdout=subprocess.DEVNULL
+        )
         self._load_directory(directory / "cluster", port_lock, liars)
 
     def _load_directory(self, directory: Path, port_lock: socket.socket, liars) -> None:
@@ -140,7 +144,9 @@ class LocalArea(LocalCluster):
         self._load_directory(directory, port_lock, ())
 
 
-def create_network(directory: Path, layout: dict, areas: dict, parameters: str) -> list[LocalArea]:
+def create_network(
+    directory: Path, layout: dict, areas: dict, parameters: str, init_options=()
+) -> list[LocalArea]:
     """Write `directory / "network"`. `areas` has each area's block names, by its name."""
     (directory / "layout.json").write_text(json.dumps(layout))
     (directory / "parameters.toml").write_text(parameters)
@@ -152,7 +158,7 @@ def create_network(directory: Path, layout: dict, areas: dict, parameters: str) 
     addresses = ",".join(format_addresses(ports) for ports, _ in reservations)
     command = [build_programs()["vumara"], "init", "--output=network", "--layout=layout.json"]
     command += ["--assignment=assignment.toml", "--parameters=parameters.toml", "--train-count=2"]
-    command.append(f"--addresses={addresses}")
+    command += [f"--addresses={addresses}", *init_options]
     subprocess.run(command, cwd=directory, check=True, stdout=subprocess.DEVNULL)
     return [
         LocalArea(directory / "network" / name, port_lock)

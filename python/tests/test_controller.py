@@ -15,13 +15,13 @@ from mock_replicas import (
 )
 
 from vumara import Controller, EncodingError, LayoutMismatchError, VumaraError
-from vumara.borsh import decode_value, encode_value
+from vumara.borsh import U32, decode_value, encode_value
 from vumara.commands import Position, Serial, SwitchCommand, SwitchPosition, Trailed, Undetected
 from vumara.controller import Deferred, Execute, Idle, Mismatch, SwitchReply, SwitchReport
 from vumara.heights import NO_HEIGHT
 from vumara.wire import InputKind, SessionOutcome
 
-DEVICE = 7
+DEVICE, BLOCK = 7, 3
 NORMAL, REVERSE = (Position(0), Position(0)), (Position(1), Position(0))
 IDLE = encode_value(SwitchReply, Idle())
 
@@ -43,7 +43,8 @@ def open_session(controller, height=10, **fields):
     if get_pending_input(controller).session == 2**32 - 1:
         outcome = SessionOutcome.SESSION_MISMATCH
         certify_input(controller, outcome=outcome, session=0, height=height, **fields)
-    certify_input(controller, height=height, **fields)
+    certify_input(controller, encode_value(U32, BLOCK), height=height, **fields)
+    assert controller.block == BLOCK
 
 
 def notify_controller(controller, replicas, height):

@@ -7,13 +7,14 @@ import os
 import selectors
 import sys
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Self, TypeVar
 
 from .chain import follow_link
 from .commands import Command, CommandReply
 from .config import Cluster, DeviceKeys, read_layout_digest
 from .connection import Connection
+from .controller import Controller
 from .device import Clock, Device, DeviceContext, PendingInput
 from .dispatcher import Dispatcher, may_lack_reports
 from .errors import ConfigError
@@ -144,6 +145,27 @@ class Client:
             self.wait_until(lambda: not sensor.is_waiting, self._session_wait_budget_s)
         self._session_wait_budget_s -= time.monotonic() - started_s
         return sensor
+
+    def add_controllers(
+        self, devices: Iterable[int], timeout_s: float = DEFAULT_TIMEOUT_S
+    ) -> dict[int, Controller]:
+        """Start the switch controllers `devices`, such as a key file's, and return them by block.
+
+        It waits for their sessions, which state the blocks. After a timeout, call it again.
+        """
+        controllers = [
+            known
+            if isinstance(known := self._devices.get(device), Controller)
+            else self._add_device(Controller, device, None)
+            for device in devices
+        ]
+        self.wait_for_answers(*controllers, timeout_s=timeout_s)
+        by_block = {}
+        for controller in controllers:
+            if controller.block is None:
+                raise ConfigError(f"device={controller.keys.device} is no switch controller")
+            by_block[controller.block] = controller
+        return by_block
 
     def add_train(self, train: int, layout: str | os.PathLike[str] | bytes | None = None) -> Train:
         """Start the train with the index `train`.
@@ -305,10 +327,11 @@ class Client:
         self,
         device_type: type[_DeviceT],
         device_id: int,
-        index: int,
+        index: int | None,
         layout_digest: bytes | None = None,
     ) -> _DeviceT:
-        name = f"{device_type.__name__.removeprefix('Area').lower()} {index} (device={device_id})"
+        name = device_type.__name__.removeprefix("Area").lower()
+        name += f"{'' if index is None else f' {index}'} (device={device_id})"
         if device_id not in self._keys:
             raise ConfigError(f"keys has no entry for {name}")
         if device_id in self._devices:

@@ -31,6 +31,8 @@ CLUSTER_FIELDS = (
     "genesis",
     "inheritance",
     "guest_dispatchers",
+    "controls_switches",
+    "controller_blocks",
     "moved_replicas",
     "recovery_keys",
     "replicas",
@@ -309,11 +311,15 @@ def _parse_rules(table: Any) -> tuple[dict[str, int], dict[str, int]]:
     }
     check_parameters(parameters)
     expected_digest = parse_hex("rules_digest", table["rules_digest"], 32)
-    guests = [
-        _get_integer({"guest_dispatchers": guest}, "guest_dispatchers")
-        for guest in table.get("guest_dispatchers", [])
-    ]
-    if compute_rules_digest(roster, parameters, guests) != expected_digest:
+    controls_switches = table.get("controls_switches", False)
+    if type(controls_switches) is not bool:
+        raise ValueError(f"controls_switches={controls_switches!r} must be true or false")
+    guests, blocks = (
+        [_get_integer({name: value}, name) for value in table.get(name, [])]
+        for name in ("guest_dispatchers", "controller_blocks")
+    )
+    digest = compute_rules_digest(roster, parameters, guests, controls_switches, blocks)
+    if digest != expected_digest:
         raise ValueError(
             "rules_digest does not match: change roster and parameters with `vumara change`,"
             f" not in this file (found {roster} and {parameters})"

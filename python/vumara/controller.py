@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from typing import TypeAlias
 
-from .borsh import U64, Record, decode_value, encode_value
+from .borsh import U32, U64, Record, decode_value, encode_value
 from .commands import Position, Serial, SwitchCommand, SwitchDetection, Undetected
 from .config import Cluster, DeviceKeys
 from .device import Device, DeviceContext, PendingInput
@@ -82,6 +82,8 @@ class Controller(Device):
     NEEDS_STORED_EPOCH = True
 
     def __init__(self, context: DeviceContext, keys: DeviceKeys) -> None:
+        self.block: int | None = None
+        """The block whose switches it drives, as its first session states."""
         self.reply: SwitchReply | None = None
         """The newest certified reply."""
         self.running_command: SwitchCommand | None = None
@@ -236,6 +238,8 @@ class Controller(Device):
 
     def _handle_answer(self, answered: PendingInput, answer: Answer) -> None:
         if answered.input.kind is InputKind.OPEN:
+            if len(answer.decision) == 4:
+                self.block = decode_value(U32, answer.decision)
             self._send_observation()
             return
         self._acknowledged = self._reported

@@ -42,12 +42,23 @@ def check_parameters(parameters: Mapping[str, int]) -> None:
 
 
 def compute_rules_digest(
-    roster: Mapping[str, int], parameters: Mapping[str, int], guests: Sequence[int] = ()
+    roster: Mapping[str, int],
+    parameters: Mapping[str, int],
+    guests: Sequence[int] = (),
+    controls_switches: bool = False,
+    controller_blocks: Sequence[int] = (),
 ) -> bytes:
-    """Return the `rules_digest` of a cluster file with these `guest_dispatchers`."""
+    """Return the `rules_digest` of a cluster file with these fields."""
     values = [roster[name] for name in ROSTER_FIELDS]
     values += [parameters[name] for name in DEFAULT_PARAMETERS]
     message = struct.pack("<3I7Q2I", *values)
-    if guests:
-        message += struct.pack(f"<{len(guests) + 1}I", len(guests), *guests)
+    has_switch_fields = controls_switches or bool(controller_blocks)
+    if guests or has_switch_fields:
+        message += _encode_list(guests)
+    if has_switch_fields:
+        message += bytes([controls_switches]) + _encode_list(controller_blocks)
     return compute_hash(b"vumara cluster rules", message)
+
+
+def _encode_list(values: Sequence[int]) -> bytes:
+    return struct.pack(f"<{len(values) + 1}I", len(values), *values)
