@@ -22,16 +22,22 @@ pub enum Defect {
     Panic,
     /// Ignores reports of occupied blocks, which corrupts the state before any reply is wrong.
     LostReports,
+    /// Shows no held block as stopped, and so permits switches whatever their position.
+    SkippedPositionCheck,
 }
 
 impl Defect {
-    /// The variants by name.
+    /// The variants by name that have an effect in every cluster.
     pub const VARIANTS: &[(&str, Self)] = &[
         ("double_grant", Self::DoubleGrant),
         ("wrong_refusal", Self::WrongRefusal),
         ("panic", Self::Panic),
         ("lost_reports", Self::LostReports),
     ];
+
+    /// The other variants, which need controlled switches.
+    pub const SWITCH_VARIANTS: &[(&str, Self)] =
+        &[("skipped_position_check", Self::SkippedPositionCheck)];
 }
 
 /// Extends `reply` to the whole of `path`, whatever obstructs it.
@@ -117,6 +123,12 @@ impl Authority for DefectiveAuthority {
         {
             self.switch.record_effects(1);
             grant_whole_path(&mut reply, path);
+        }
+        if defect == Some(Defect::SkippedPositionCheck) {
+            for held in reply.authority.iter_mut().filter(|it| it.is_stopped) {
+                self.switch.record_effects(1);
+                held.is_stopped = false;
+            }
         }
         reply
     }

@@ -20,7 +20,8 @@
 //!   (`pad`)
 //! - `adaptive`: The combination of these moves and false heartbeats with the longest known wait
 //! - `wrong_replies`: Withholds its echoes and votes, and reports false results. It answers falsely
-//!   at once, identically on all colluders (`contents`, the default), or truly with
+//!   at once, identically on all colluders (`contents`, the default), and so orders every controller
+//!   to throw its switches. It answers truly with
 //!   `invalid_signatures` or `unshared_roots`. It sends no true notification. With
 //!   `withheld_notifications`, `forged_notifications` (false heights up to 2^64 - 1, foreign
 //!   devices) and `flooded_notifications` (8 frames per read), its answers are true.
@@ -36,12 +37,14 @@
 //! - `duplicate_identity`: A second process with the same key and an empty disk is connected to 3
 //!   correct replicas, and the original to the rest.
 //! - `implementation_bug`: `double_grant`, `wrong_refusal`, `panic` or `lost_reports` (by default
-//!   `seed % 4` selects), in every replica that runs a listed replica's implementation
+//!   `seed % 4` selects), or `skipped_position_check`, in every replica that runs a listed replica's
+//!   implementation
 //! - `faulty_devices`: `device_count` (100) unregistered trains with valid keys send every 10 ms:
 //!   `conflicting`, `replayed`, `malformed`, `excessive`, `partial_reach`, `reopening` or
 //!   `slow_reader`.
 
 mod defect;
+mod false_commands;
 mod false_notifications;
 mod false_seals;
 mod false_statements;

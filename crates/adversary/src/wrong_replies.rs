@@ -20,6 +20,7 @@ use vumara_protocol::{
 
 use crate::FaultSwitch;
 use crate::defect::grant_whole_path;
+use crate::false_commands::forge_switch_reply;
 use crate::false_notifications::{write_flood, write_forgery};
 use crate::false_seals::write_false_seals;
 use crate::false_statements::split_frame;
@@ -33,7 +34,7 @@ const WRITES_PER_SEAL_KIND: u64 = 64;
 /// What is wrong with the answer that replaces a true one, or with the notifications.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ReplyFault {
-    /// It grants the whole path, or refuses a request that was granted in whole.
+    /// It grants the whole path, refuses a request that was granted in whole, or throws a switch.
     #[default]
     Contents,
     /// Its contents are true, so that it completes a quorum, but its signature is invalid.
@@ -161,7 +162,10 @@ impl WrongReplies {
                     session: acknowledgement.session,
                     height: acknowledgement.height,
                     batch_time_ms: acknowledgement.batch_time_ms,
-                    decision: falsify_reply(unregistered, Some(input)).encode(),
+                    decision: match forge_switch_reply(&cluster.roster, input) {
+                        Some(reply) => reply.encode(),
+                        None => falsify_reply(unregistered, Some(input)).encode(),
+                    },
                 };
                 self.write_answer(&answer, output);
                 self.last_requests.insert(header.device, input.clone());
@@ -277,12 +281,13 @@ impl WrongReplies {
     }
 
     fn falsify_answer(&self, mut answer: Answer) -> Answer {
-        match TrainReply::decode(&answer.decision) {
-            Ok(reply) => {
-                let input = self.last_requests.get(&answer.device);
-                answer.decision = falsify_reply(reply, input).encode();
-            }
-            Err(_) => answer.height += 1,
+        let input = self.last_requests.get(&answer.device);
+        let switch_reply =
+            input.and_then(|it| forge_switch_reply(&self.identity.cluster.roster, it));
+        match (switch_reply, TrainReply::decode(&answer.decision)) {
+            (Some(reply), _) => answer.decision = reply.encode(),
+            (None, Ok(reply)) => answer.decision = falsify_reply(reply, input).encode(),
+            (None, Err(_)) => answer.height += 1,
         }
         answer
     }

@@ -143,7 +143,7 @@ pub(crate) struct Session<T> {
     /// The key generation and the number of the last session that this client opened.
     own_session: Option<(u16, u32)>,
     /// Another process has opened a session since `own_session`.
-    is_taken_over: bool,
+    pub(crate) is_taken_over: bool,
 }
 
 /// Returns the number for the first open with a set of keys. A train asks for the current one, since

@@ -101,7 +101,7 @@ pub struct LoadConfig {
     pub provisioning_file: PathBuf,
     /// With it, the load drives every area of this network in place of `cluster_file`, and reads each
     /// area's master secrets from its directory. It then has no partial reach, and each area has
-    /// its own dispatchers. Sensors stick and trains fail only on routes within the first area.
+    /// its own dispatchers. Sensors stick, and trains and switches fail, only within the first area.
     pub network_file: Option<PathBuf>,
     /// The areas that are out of service for all devices at some time. The trains that need them do
     /// not count in [`crate::LoadResult::unaffected_requests`].
@@ -147,9 +147,12 @@ pub struct LoadConfig {
     /// With it, a standing train fails once per interval. The same dispatchers remove it and hand
     /// its block over to the next train, which couples to it. Such a run cannot be resumed.
     pub rescue_interval_ms: Option<u64>,
+    /// With it, a moving switch jams or loses its detection once per interval. Staff and the same
+    /// dispatchers clamp it until a train is on it. Such a run cannot be resumed.
+    pub switch_failure_interval_ms: Option<u64>,
     /// With it, one train per interval is stopped until its permission has shrunk: by an `Occupied`
     /// observation ahead of it, or as often by a dispatcher (of share 0, for one cluster). Up to 8 dispatchers take
-    /// turns, from index 3 and without the roster's last 3.
+    /// turns, from index 3 and without the roster's last 3. Under control, every second interval also has a lost detection.
     pub stop_interval_ms: Option<u64>,
     /// With it, one train's client restarts per interval. In a network, a train that is asking for track
     /// beyond a border precedes the others.
@@ -191,6 +194,7 @@ impl LoadConfig {
             dispatcher_interval_ms: None,
             stuck_sensor_interval_ms: None,
             rescue_interval_ms: None,
+            switch_failure_interval_ms: None,
             stop_interval_ms: None,
             train_restart_interval_ms: None,
             stop_alls: Vec::new(),
@@ -277,6 +281,11 @@ impl LoadConfig {
             ("dispatcher_interval_ms", self.dispatcher_interval_ms, 1),
             ("stuck_sensor_interval_ms", self.stuck_sensor_interval_ms, 3),
             ("rescue_interval_ms", self.rescue_interval_ms, 3),
+            (
+                "switch_failure_interval_ms",
+                self.switch_failure_interval_ms,
+                3,
+            ),
             ("stop_interval_ms", self.stop_interval_ms, 0),
             (
                 "train_restart_interval_ms",

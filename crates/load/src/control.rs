@@ -21,7 +21,7 @@ pub(crate) enum Command {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Response {
     Done,
-    Progress(Progress),
+    Progress(Box<Progress>),
     Finished(Box<LoadResult>),
     Failed(String),
 }

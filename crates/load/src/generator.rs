@@ -164,7 +164,7 @@ pub fn serve_stdio() -> Result<(), LoadError> {
         while let Some(command) = read_message(&mut input)? {
             let (progress, result) = generator.broadcast_command(command)?;
             let response = match command {
-                Command::GetProgress => Response::Progress(progress),
+                Command::GetProgress => Response::Progress(Box::new(progress)),
                 Command::BeginMeasurement { .. } => Response::Done,
                 Command::Finish { .. } => Response::Finished(Box::new(result)),
             };

@@ -1,4 +1,4 @@
-//! Stuck sensors and failed trains, and the commands with which two dispatchers resolve them.
+//! Stuck sensors, failed trains and failed switches, and the commands with which two dispatchers resolve them.
 
 use std::collections::VecDeque;
 
@@ -7,9 +7,11 @@ use rand::{RngExt, SeedableRng};
 use vumara_authority::{BlockId, Command, CommandRefusal, CommandReply, TrainDetails, TrainId};
 use vumara_client::Micros;
 use vumara_layout::AreaId;
-use vumara_railway::{Railway, Rescue};
+use vumara_railway::{Railway, Rescue, SwitchFailure};
 
 use crate::LoadConfig;
+use crate::reactions::SwitchGrantTracker;
+use crate::switch_repair::{RepairStep, SwitchRepair};
 
 const PASSAGE_SPEED_KMH: u16 = 15;
 /// While so many incidents are open, no other begins.
@@ -26,6 +28,7 @@ enum Failure {
         repair_at_us: Micros,
     },
     FailedTrain(Rescue),
+    FailedSwitch(SwitchRepair),
     /// The incident ends with its last command.
     Resolved,
 }
@@ -33,7 +36,7 @@ enum Failure {
 struct Incident {
     failure: Failure,
     /// No other incident may use these trains, because a passage replaces a train's earlier ones.
-    trains: [u32; 2],
+    trains: Vec<u32>,
     commands: VecDeque<Command>,
     /// Which of the two dispatchers sends next.
     sender_index: usize,
@@ -54,6 +57,10 @@ impl Timer {
         }
     }
 
+    fn is_expired(&self, now: Micros) -> bool {
+        self.interval_us.is_some() && self.due_us <= now
+    }
+
     /// Returns whether the timer had expired, in which case it restarts.
     fn poll_expiry(&mut self, now: Micros) -> bool {
         let interval_us = self.interval_us.filter(|_| self.due_us <= now);
@@ -65,32 +72,43 @@ impl Timer {
 
 pub(crate) struct IncidentScript {
     random: ChaCha8Rng,
+    first_area_block_count: u32,
     sensor_timer: Timer,
     rescue_timer: Timer,
+    switch_timer: Timer,
     incidents: VecDeque<Incident>,
     /// The incident whose first command awaits its reply. It is not in `incidents` meanwhile.
     outstanding: Option<Incident>,
     pub(crate) passed_sensor_count: u64,
     pub(crate) rescued_train_count: u64,
+    pub(crate) repaired_switch_count: u64,
     pub(crate) violations: Vec<String>,
 }
 
 impl IncidentScript {
-    pub(crate) fn new(config: &LoadConfig) -> Self {
+    pub(crate) fn new(config: &LoadConfig, first_area_block_count: u32) -> Self {
         Self {
+            first_area_block_count,
             random: ChaCha8Rng::seed_from_u64(config.seed),
             sensor_timer: Timer::new(config.stuck_sensor_interval_ms),
             rescue_timer: Timer::new(config.rescue_interval_ms),
+            switch_timer: Timer::new(config.switch_failure_interval_ms),
             incidents: VecDeque::new(),
             outstanding: None,
             passed_sensor_count: 0,
             rescued_train_count: 0,
+            repaired_switch_count: 0,
             violations: Vec::new(),
         }
     }
 
     /// Ends the incidents that the trains have resolved, and begins those that are due.
-    pub(crate) fn advance_incidents(&mut self, now: Micros, railway: &mut Railway) {
+    pub(crate) fn advance_incidents(
+        &mut self,
+        now: Micros,
+        railway: &mut Railway,
+        grants: &SwitchGrantTracker,
+    ) {
         for incident in &mut self.incidents {
             match &mut incident.failure {
                 Failure::StuckSensor {
@@ -116,6 +134,16 @@ impl IncidentScript {
                     self.rescued_train_count += 1;
                     incident.failure = Failure::Resolved;
                 }
+                Failure::FailedSwitch(repair) if incident.commands.is_empty() => {
+                    match repair.advance(now, railway, |block| grants.find_waiting_grant(block)) {
+                        RepairStep::Wait => {}
+                        RepairStep::Send(command) => incident.commands.push_back(command),
+                        RepairStep::Complete => {
+                            self.repaired_switch_count += 1;
+                            incident.failure = Failure::Resolved;
+                        }
+                    }
+                }
                 _ => {}
             }
         }
@@ -128,11 +156,35 @@ impl IncidentScript {
             if self.sensor_timer.poll_expiry(now) {
                 self.begin_stuck_sensor(now, railway);
             }
+            if self.switch_timer.is_expired(now) {
+                self.begin_switch_failure(now, railway);
+            }
         }
     }
 
     fn iter_incidents(&self) -> impl Iterator<Item = &Incident> {
         self.incidents.iter().chain(&self.outstanding)
+    }
+
+    pub(crate) fn has_failed_switch(&self, block: BlockId) -> bool {
+        (self.iter_incidents())
+            .any(|it| matches!(&it.failure, Failure::FailedSwitch(repair) if repair.block == block))
+    }
+
+    /// Jams a moving switch of the first area, or takes its detection, as soon as one moves.
+    fn begin_switch_failure(&mut self, now: Micros, railway: &mut Railway) {
+        let movement = (railway.iter_switch_movements()).find(|&(block, _)| {
+            block.0 < self.first_area_block_count && !self.has_failed_switch(block)
+        });
+        if let Some((block, position)) = movement.filter(|_| self.switch_timer.poll_expiry(now)) {
+            let failure = match self.random.random() {
+                true => SwitchFailure::Jam,
+                false => SwitchFailure::LostDetection,
+            };
+            railway.fail_switch(block, position.switch_index, failure);
+            let repair = SwitchRepair::new(block, position);
+            self.add_incident(Failure::FailedSwitch(repair), Vec::new(), Vec::new());
+        }
     }
 
     fn is_involved(&self, train: u32) -> bool {
@@ -149,7 +201,7 @@ impl IncidentScript {
             .filter(move |&train| plan.find_local_area(train) == Some(AreaId(0)))
     }
 
-    fn add_incident(&mut self, failure: Failure, trains: [u32; 2], commands: Vec<Command>) {
+    fn add_incident(&mut self, failure: Failure, trains: Vec<u32>, commands: Vec<Command>) {
         self.incidents.push_back(Incident {
             failure,
             trains,
@@ -163,7 +215,10 @@ impl IncidentScript {
         let trains = self.draw_train_order(railway);
         let Some((train, block)) = (trains.filter(|&train| !self.is_involved(train)))
             .filter_map(|train| Some((train, railway.find_block_beyond_authority(train)?)))
-            .find(|&(_, block)| !railway.is_reported_occupied(block))
+            // No switch moves in a block that is reported as occupied.
+            .find(|&(_, block)| {
+                !railway.is_reported_occupied(block) && !railway.is_controlled(block)
+            })
         else {
             return;
         };
@@ -176,7 +231,7 @@ impl IncidentScript {
         };
         self.add_incident(
             failure,
-            [train; 2],
+            vec![train],
             vec![create_passage(train, block, None)],
         );
     }
@@ -198,7 +253,7 @@ impl IncidentScript {
         ];
         self.add_incident(
             Failure::FailedTrain(rescue),
-            [rescue.failed_train, rescue.rescuer],
+            vec![rescue.failed_train, rescue.rescuer],
             commands,
         );
     }

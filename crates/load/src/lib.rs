@@ -7,6 +7,9 @@
 //! `report_interval_ms` and within 20 ms of a change. The clients add the inputs that notifications
 //! cause. The devices of one thread share a client, and so its certified heights. Start-up takes
 //! one period at the full rate.
+//!
+//! If a cluster has controlled its switches since `init`, each of their blocks gets a controller, which
+//! reports like a sensor. One that another process takes over retires, with its simulated switches.
 
 mod config;
 mod control;
@@ -22,6 +25,7 @@ mod reactions;
 mod result;
 mod schedule;
 mod setup;
+mod switch_repair;
 mod wait_log;
 mod wait_recorder;
 mod worker;

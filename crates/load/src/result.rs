@@ -12,11 +12,11 @@ use crate::{WaitLog, WaitSlot};
 /// Live counters. They cover start-up too.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
-    /// Every train is registered and every sensor has been acknowledged.
+    /// Every train is registered, and every sensor and controller has been answered.
     pub is_ready: bool,
-    /// All trains and sensors.
+    /// All trains, sensors and controllers.
     pub device_count: u64,
-    /// The trains that are registered and the sensors that have been acknowledged.
+    /// Those of them that are registered or have been answered.
     pub ready_device_count: u64,
     /// The requests answered so far.
     pub request_count: u64,
@@ -32,6 +32,12 @@ pub struct Progress {
     pub blocks_entered: u64,
     /// How often a train crossed a border. It restarts at 0 with the measurement.
     pub border_crossing_count: u64,
+    /// How often a switch began to move. It restarts at 0 with the measurement.
+    pub switch_move_count: u64,
+    /// The trains that have derailed.
+    pub derailment_count: u64,
+    /// The failed switches that were clamped and repaired.
+    pub repaired_switch_count: u64,
     /// The trains that have a permission.
     pub permitted_train_count: u64,
     /// The handovers that ended with a permission.
@@ -56,6 +62,9 @@ impl Progress {
         self.collision_count += other.collision_count;
         self.blocks_entered += other.blocks_entered;
         self.border_crossing_count += other.border_crossing_count;
+        self.switch_move_count += other.switch_move_count;
+        self.derailment_count += other.derailment_count;
+        self.repaired_switch_count += other.repaired_switch_count;
         self.permitted_train_count += other.permitted_train_count;
         self.handover_count += other.handover_count;
         self.passed_sensor_count += other.passed_sensor_count;
@@ -170,10 +179,16 @@ pub struct LoadResult {
     pub unaffected_requests: WaitLog,
     /// Those whose path is in several areas, which all stay available to the train.
     pub unaffected_border_requests: WaitLog,
-    /// The sensors' reports.
+    /// The reports of sensors and controllers.
     pub reports: WaitLog,
-    /// Those of them that state a change.
+    /// Those of sensors that state a change.
     pub changed_reports: WaitLog,
+    /// Those of controllers.
+    pub switch_reports: WaitLog,
+    /// The time that the service added to the movement of each granted switch.
+    pub switch_grants: WaitLog,
+    /// The stops by a switch that lost its detection. They are not in `stops`.
+    pub detection_stops: WaitLog,
     /// The dispatchers' commands.
     pub commands: WaitLog,
     /// The handovers that ended with a permission, or never.
@@ -196,6 +211,8 @@ pub struct LoadResult {
     pub passed_sensor_count: u64,
     /// The failed trains that a rescuer coupled to.
     pub rescued_train_count: u64,
+    /// The failed switches that were clamped and repaired.
+    pub repaired_switch_count: u64,
     /// The restarts of trains' clients.
     pub train_restart_count: u64,
     /// The physical railway at the end. Its distance and junction count cover the measurement.
@@ -238,6 +255,9 @@ impl LoadResult {
             &mut self.requests,
             &mut self.reports,
             &mut self.changed_reports,
+            &mut self.switch_reports,
+            &mut self.switch_grants,
+            &mut self.detection_stops,
             &mut self.commands,
             &mut self.handovers,
             &mut self.interrupted_handovers,
@@ -268,6 +288,7 @@ impl LoadResult {
         self.extended_count += other.extended_count;
         self.passed_sensor_count += other.passed_sensor_count;
         self.rescued_train_count += other.rescued_train_count;
+        self.repaired_switch_count += other.repaired_switch_count;
         self.railway = [self.railway, other.railway].into_iter().sum();
         let replica_count = self.replicas.len().max(other.replicas.len());
         self.replicas.resize_with(replica_count, Default::default);

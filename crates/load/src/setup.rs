@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
+use vumara_authority::Controllers;
 use vumara_config::{ClusterConfig, NetworkConfig, ProvisioningKeys};
 use vumara_layout::{AreaId, BlockId, MergedLayout, Network, NetworkBlock};
 use vumara_protocol::{DeviceId, DeviceKeys, REPLICA_COUNT};
@@ -25,8 +26,8 @@ const TARGET_UTILIZATION: f64 = 0.45;
 /// Open files besides sockets: per process, and per thread.
 const RESERVED_FILE_COUNT: u64 = 64;
 const THREAD_FILE_COUNT: u64 = 4;
-/// The most connection sets of one thread's dispatchers in one area.
-const DISPATCHER_SET_COUNT: u64 = 3;
+/// The most connection sets of one thread's dispatchers and last controllers in one area.
+const DISPATCHER_SET_COUNT: u64 = 4;
 
 /// The resources of one share of the load.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -45,7 +46,10 @@ impl Sizing {
     ) -> Self {
         let cluster = &clusters[0];
         let train_count = config.train_count.unwrap_or(cluster.roster.train_count);
-        let sensor_count = clusters.iter().map(|it| it.roster.sensor_count).sum();
+        let sensor_count = clusters
+            .iter()
+            .map(|it| it.roster.sensor_count + list_driven_controllers(it).len() as u32)
+            .sum();
         let set_count = count_sets(config, train_count, sensor_count, 1) as f64;
         let factors = config.load_steps.iter().map(|step| step.factor);
         let input_rate = factors.fold(config.initial_load_factor, f64::max)
@@ -112,6 +116,14 @@ pub(crate) fn count_own_dispatchers(cluster: &ClusterConfig) -> u32 {
     (cluster.guest_dispatchers.first()).map_or(cluster.get_first_controller(), |guest| guest.0)
 }
 
+/// Without control nothing would move a simulated switch, so it has no controller.
+fn list_driven_controllers(cluster: &ClusterConfig) -> Controllers {
+    match cluster.controls_switches {
+        true => cluster.list_controllers(),
+        false => Controllers::default(),
+    }
+}
+
 /// What the threads share if the load drives a network.
 pub(crate) struct NetworkSetup {
     pub(crate) network: Network,
@@ -125,6 +137,8 @@ pub(crate) struct Setup {
     pub(crate) clusters: Vec<ClusterConfig>,
     /// By area.
     pub(crate) keys: Vec<ProvisioningKeys>,
+    /// By area.
+    controllers: Vec<Controllers>,
     pub(crate) network: Option<Arc<NetworkSetup>>,
     pub(crate) plan: Arc<Plan>,
     pub(crate) send_interval_us: u64,
@@ -155,6 +169,17 @@ impl Setup {
         (self.network.as_ref()).map_or(NetworkBlock { area, block }, |it| {
             it.merged.to_network_block(block)
         })
+    }
+
+    /// Returns the area and the device of the controller of `block`, which is in the plan's layout.
+    pub(crate) fn find_controller(&self, block: BlockId) -> Option<(AreaId, DeviceId)> {
+        let NetworkBlock { area, block } = self.locate_block(block);
+        let id = self.controllers[area.index()].find_controller(block)?;
+        let roster = self.clusters[area.index()].roster;
+        Some((
+            area,
+            DeviceId(roster.device_count() - roster.dispatcher_count + id.0),
+        ))
     }
 
     /// Loads the files, and returns the regions of the process at `process_index`.
@@ -210,11 +235,15 @@ impl Setup {
             .filter(|(index, _)| index % sizing.process_count == process_index)
             .collect();
 
+        let controllers = Vec::from_iter(clusters.iter().map(list_driven_controllers));
+        let is_controlled = |block: &&BlockId| {
+            clusters[0].controls_switches && !plan.layout().block_switches(**block).is_empty()
+        };
         let count_sockets = |(_, region): &IndexedRegion| {
             let set_count = count_sets(
                 &config,
                 region.trains.len() as u32,
-                region.blocks.len() as u32,
+                (region.blocks.len() + region.blocks.iter().filter(is_controlled).count()) as u32,
                 clusters.len(),
             );
             (set_count + DISPATCHER_SET_COUNT * clusters.len() as u64) * REPLICA_COUNT as u64
@@ -234,6 +263,7 @@ impl Setup {
                 config,
                 clusters,
                 keys,
+                controllers,
                 network,
                 plan,
                 send_interval_us,

@@ -60,7 +60,7 @@ impl Worker {
             let fleet = &mut self.network.application;
             match commands.try_recv() {
                 Ok(Command::GetProgress) => {
-                    send_response(Response::Progress(fleet.take_progress()))
+                    send_response(Response::Progress(Box::new(fleet.take_progress())))
                 }
                 Ok(Command::BeginMeasurement { start_us }) => {
                     fleet.begin_measurement(start_us);

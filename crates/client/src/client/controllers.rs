@@ -57,6 +57,13 @@ impl Client {
         self.controllers[controller.0 as usize].take_command(now, &mut self.outbox)
     }
 
+    /// Returns whether another process has opened a session of `controller` since this client did.
+    pub fn is_controller_taken_over(&self, controller: ControllerHandle) -> bool {
+        self.controllers[controller.0 as usize]
+            .session
+            .is_taken_over
+    }
+
     /// Does for one controller of a shared client what a restart of its process would do: it forgets its
     /// commands and reports, and opens a new session.
     pub fn restart_controller(&mut self, now: Micros, controller: ControllerHandle) {

@@ -73,6 +73,7 @@ pub fn build_load_config(
         dispatcher_interval_ms: scenario.load.dispatcher_interval_ms,
         stuck_sensor_interval_ms: scenario.load.stuck_sensor_interval_ms,
         rescue_interval_ms: scenario.load.rescue_interval_ms,
+        switch_failure_interval_ms: scenario.load.switch_failure_interval_ms,
         train_restart_interval_ms: scenario.load.train_restart_interval_ms,
         stop_interval_ms: scenario.get_stop_interval_ms(),
         stop_alls: scenario.load.stop_all.clone(),

@@ -3,7 +3,7 @@
 //! - `valid`, `invalid_reasons`: False if any occurrence of a fault had no effect (`faults[]`), a
 //!   correct replica exited unscheduled, or the load generator sent 0.1% of the inputs over 250 ms
 //!   late, or one over 1 s.
-//! - `violations`: The checker's findings (20 per promise), collisions, and inputs unanswered when
+//! - `violations`: The checker's findings (20 per promise), collisions, derailments, and inputs unanswered when
 //!   the drain ends outside an outage
 //! - `warnings`: For example, 3 replicas lied without a restart in between, which may exceed the
 //!   fault limit. Violations still count.
@@ -13,9 +13,11 @@
 //! - `requests`, `reports`, `changed_reports`, `commands`: `offered`, `answered` and `excluded`
 //!   calls, and the percentiles of counted waits. `extended` counts granting answers, and
 //!   `repeated` the inputs that clients added.
-//! - `handovers`, `stops`, `stop_all`: The same for the events in `vumara_load::reactions`
-//! - `railway`: `distance_m` and `junction_entry_count` during the measurement, collisions,
-//!   deadlocks, and `handover_share`: trains that entered a block which another had released
+//! - `switch_reports`: Those of `reports` that controllers sent
+//! - `handovers`, `stops`, `detection_stops`, `switch_grants`, `stop_all`: The same for the events in
+//!   `vumara_load::reactions`
+//! - `railway`: `distance_m`, `junction_entry_count` and `switch_move_count` during the measurement,
+//!   collisions, derailments, deadlocks, and `handover_share`: trains that entered a block which another had released
 //! - `load_cpu_s`, `train_traffic`: The generator's CPU time, and the bytes, writes and reads on
 //!   the trains' connections
 //! - `recovery_ms`, `outages`: From a heal until earlier inputs are answered and waits are under 1
@@ -81,9 +83,12 @@ pub struct Report {
     pub unaffected_border_requests: WaitReport,
     pub reports: SensorReport,
     pub changed_reports: WaitReport,
+    pub switch_reports: WaitReport,
     pub handovers: HandoverReport,
     pub border_handovers: WaitReport,
     pub stops: WaitReport,
+    pub detection_stops: WaitReport,
+    pub switch_grants: WaitReport,
     pub stop_all: WaitReport,
     pub railway: RailwayReport,
     pub areas: Vec<AreaReport>,
@@ -155,6 +160,7 @@ pub struct RailwayReport {
     pub handover_share: f64,
     pub passed_sensor_count: u64,
     pub rescued_train_count: u64,
+    pub repaired_switch_count: u64,
     pub train_restart_count: u64,
     pub checked_permission_count: u64,
 }
@@ -310,6 +316,9 @@ impl Report {
                 repeated: load.repeated_report_count,
             },
             changed_reports: summarize_waits(&load.changed_reports, outages),
+            switch_reports: summarize_waits(&load.switch_reports, outages),
+            detection_stops: summarize_waits(&load.detection_stops, outages),
+            switch_grants: summarize_waits(&load.switch_grants, outages),
             handovers: summarize_handovers(load, outages),
             border_handovers: summarize_waits(&load.border_handovers, outages),
             stops: summarize_waits(&load.stops, outages),
@@ -318,6 +327,7 @@ impl Report {
                 statistics: railway,
                 passed_sensor_count: load.passed_sensor_count,
                 rescued_train_count: load.rescued_train_count,
+                repaired_switch_count: load.repaired_switch_count,
                 train_restart_count: load.train_restart_count,
                 checked_permission_count: load.checked_permission_count,
                 handover_share: railway.handover_train_count as f64
@@ -404,6 +414,10 @@ impl Report {
                 "Collision: collision_count={}",
                 railway.collision_count
             ));
+        }
+        if railway.derailment_count > 0 {
+            let count = railway.derailment_count;
+            (report.violations).push(format!("Derailment: derailment_count={count}"));
         }
         report
     }

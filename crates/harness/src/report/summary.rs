@@ -23,10 +23,13 @@ pub(super) fn print_summary(report: &Report) -> io::Result<()> {
         ("unaffected", &report.unaffected_requests),
         ("- border", &report.unaffected_border_requests),
         ("reports", &report.reports.inputs),
+        ("- switch", &report.switch_reports),
         ("commands", &report.commands),
         ("handovers", &report.handovers.events),
         ("- border", &report.border_handovers),
         ("stops", &report.stops),
+        ("detections", &report.detection_stops),
+        ("switching", &report.switch_grants),
         ("stop-all", &report.stop_all),
     ] {
         let WaitReport { waits, excluded } = inputs;
@@ -56,6 +59,15 @@ pub(super) fn print_summary(report: &Report) -> io::Result<()> {
         railway.deadlocked_train_count,
         100.0 * report.railway.handover_share
     )?;
+    if report.switch_reports.waits.offered > 0 {
+        writeln!(
+            output,
+            "switches: {} movements, {} repairs, {} derailments",
+            railway.switch_move_count,
+            report.railway.repaired_switch_count,
+            railway.derailment_count
+        )?;
+    }
     if !report.areas.is_empty() {
         writeln!(
             output,

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use vumara_consensus::Phase;
+use vumara_load::Progress;
 use vumara_protocol::{MATCH_QUORUM, REPLICA_COUNT, ReplicaId};
 use vumara_server::ReplicaStatus;
 
@@ -93,7 +94,7 @@ impl<'a> AreaRun<'a> {
     }
 
     /// Returns whether every fault that ends by `event_s` has met its `until`.
-    pub fn may_end_faults(&self, event_s: f64, border_crossing_count: u64) -> bool {
+    pub fn may_end_faults(&self, event_s: f64, progress: &Progress) -> bool {
         let get_node = |replica: ReplicaId| {
             (self.observations.statuses[replica.index()].as_ref()).map(|status| &status.node)
         };
@@ -108,7 +109,10 @@ impl<'a> AreaRun<'a> {
             };
             (self.injector).count_effects(occurrence.fault_index, self.cluster)
                 >= until.effect_count
-                && border_crossing_count >= until.border_crossing_count
+                && progress.border_crossing_count >= until.border_crossing_count
+                && progress.switch_move_count >= until.switch_move_count
+                && progress.repaired_switch_count >= until.repaired_switch_count
+                && progress.derailment_count >= until.derailment_count
                 && occurrence.replicas.iter().all(is_met)
         })
     }

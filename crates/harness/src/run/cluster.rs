@@ -85,6 +85,7 @@ impl TestCluster {
                 writes_device_keys: false,
                 dispatcher_count: DISPATCHER_COUNT,
                 parameters: scenario.parameters,
+                controls_switches: scenario.railway.control_switches,
                 ..InitOptions::new(layout, train_count, addresses)
             })
         };

@@ -90,7 +90,7 @@ impl Measurement<'_> {
         start_us: u64,
     ) -> Result<ScheduleClock> {
         let mut clock = ScheduleClock::new(start_us);
-        let (mut sample_us, mut delay_us, mut crossing_count) = (start_us, 0, 0);
+        let (mut sample_us, mut delay_us, mut progress) = (start_us, 0, Progress::default());
         loop {
             self.interrupt.check()?;
             let now_us = read_monotonic_us();
@@ -105,7 +105,7 @@ impl Measurement<'_> {
             if now_us >= scheduled_us + delay_us {
                 if delay_us < MAX_SCHEDULE_DELAY_US
                     && !self.areas.iter().all(|area| {
-                        area.may_end_faults(event_s.unwrap_or(f64::INFINITY), crossing_count)
+                        area.may_end_faults(event_s.unwrap_or(f64::INFINITY), &progress)
                             && event_s.is_none_or(|event_s| area.may_start_faults(event_s))
                     })
                 {
@@ -123,8 +123,7 @@ impl Measurement<'_> {
                 area.serve_operator()?;
             }
             if now_us >= sample_us {
-                let progress = generator.get_progress()?;
-                crossing_count = progress.border_crossing_count;
+                progress = generator.get_progress()?;
                 self.take_sample(&progress, now_us, start_us);
                 sample_us += SAMPLE_INTERVAL_US;
             }

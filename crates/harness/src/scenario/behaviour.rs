@@ -44,7 +44,8 @@ impl Fault {
                 parse_variant(StatementFault::VARIANTS, name)?.unwrap_or_default(),
             )),
             FaultKind::ImplementationBug => {
-                Behaviour::Defect(parse_variant(Defect::VARIANTS, name)?)
+                let variants = [Defect::VARIANTS, Defect::SWITCH_VARIANTS].concat();
+                Behaviour::Defect(parse_variant(&variants, name)?)
             }
             FaultKind::FaultyDevices => {
                 Behaviour::Devices(parse_variant(DeviceFault::VARIANTS, name)?)

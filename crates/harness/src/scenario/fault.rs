@@ -147,6 +147,12 @@ pub struct EndCondition {
     pub alarm_count: u64,
     /// The trains' border crossings since the start of the measurement.
     pub border_crossing_count: u64,
+    /// The movements of switches since then.
+    pub switch_move_count: u64,
+    /// The failed switches that were clamped and repaired.
+    pub repaired_switch_count: u64,
+    /// The trains that have derailed.
+    pub derailment_count: u64,
 }
 
 /// A fault as the scenario file states it.

@@ -89,6 +89,7 @@ pub struct Railway {
     pub hub_zipf_exponent: f64,
     pub phase: Phase,
     pub motion_speedup: f64,
+    pub control_switches: bool,
 }
 
 impl Default for Railway {
@@ -103,6 +104,7 @@ impl Default for Railway {
             hub_zipf_exponent: 1.0,
             phase: Phase::Uniform,
             motion_speedup: 5.0,
+            control_switches: false,
         }
     }
 }
@@ -187,6 +189,7 @@ pub struct Load {
     pub dispatcher_interval_ms: Option<u64>,
     pub stuck_sensor_interval_ms: Option<u64>,
     pub rescue_interval_ms: Option<u64>,
+    pub switch_failure_interval_ms: Option<u64>,
     pub train_restart_interval_ms: Option<u64>,
     /// 0 disables the stops.
     stop_interval_ms: Option<u64>,
@@ -300,11 +303,16 @@ impl Scenario {
         let has_incidents = (self
             .load
             .stuck_sensor_interval_ms
-            .or(self.load.rescue_interval_ms))
+            .or(self.load.rescue_interval_ms)
+            .or(self.load.switch_failure_interval_ms))
         .is_some();
         ensure!(
             !has_incidents || self.faults.iter().all(|it| it.kind != FaultKind::Recover),
-            "kind=recover conflicts with load.stuck_sensor_interval_ms and load.rescue_interval_ms"
+            "kind=recover conflicts with load.stuck_sensor_interval_ms, load.rescue_interval_ms and load.switch_failure_interval_ms"
+        );
+        ensure!(
+            self.railway.control_switches || self.load.switch_failure_interval_ms.is_none(),
+            "load.switch_failure_interval_ms needs railway.control_switches=true"
         );
 
         let replicas = &self.replicas;
@@ -335,6 +343,10 @@ impl Scenario {
                 self.load.stuck_sensor_interval_ms,
             ),
             ("load.rescue_interval_ms", self.load.rescue_interval_ms),
+            (
+                "load.switch_failure_interval_ms",
+                self.load.switch_failure_interval_ms,
+            ),
             (
                 "load.train_restart_interval_ms",
                 self.load.train_restart_interval_ms,

@@ -63,17 +63,29 @@ impl Fleet {
                 ticket,
                 input,
             } => {
-                let pending = match device {
-                    DeviceHandle::Sensor(handle) => &self.sensors[handle.0 as usize].pending,
-                    DeviceHandle::Train(handle) => &self.trains[handle.0 as usize].pending,
-                    DeviceHandle::Dispatcher(handle) => &self.pending_commands[handle.0 as usize],
-                    DeviceHandle::Controller(_) => return,
+                let scheduled_us = match device {
+                    DeviceHandle::Sensor(handle) => self.sensors[handle.0 as usize]
+                        .pending
+                        .get_scheduled_time(ticket),
+                    DeviceHandle::Train(handle) => self.trains[handle.0 as usize]
+                        .pending
+                        .get_scheduled_time(ticket),
+                    DeviceHandle::Dispatcher(handle) => {
+                        self.pending_commands[handle.0 as usize].get_scheduled_time(ticket)
+                    }
+                    DeviceHandle::Controller(handle) => {
+                        let index = self.controllers.get_index(area, handle);
+                        self.controllers.find_scheduled_time(index, ticket)
+                    }
                 };
-                let scheduled_us = pending.get_scheduled_time(ticket);
                 if scheduled_us.is_none() && self.reports.measured_us.contains(&now) {
-                    match input.header.kind {
-                        InputKind::Request => self.result.repeated_request_count += 1,
-                        InputKind::Report => self.result.repeated_report_count += 1,
+                    match (input.header.kind, device) {
+                        (InputKind::Request, DeviceHandle::Train(_)) => {
+                            self.result.repeated_request_count += 1
+                        }
+                        (InputKind::Request | InputKind::Report, _) => {
+                            self.result.repeated_report_count += 1
+                        }
                         _ => {}
                     }
                 }
@@ -109,6 +121,13 @@ impl Fleet {
                 if let Some((recorder, _)) = self.histories.get_mut(area.index()) {
                     recorder.record_certificate(&certificate, now);
                 }
+                if let DeviceHandle::Controller(handle) = device {
+                    let index = self.controllers.get_index(area, handle);
+                    let Answer {
+                        device, outcome, ..
+                    } = certificate.answer;
+                    return self.handle_controller_answer(now, index, ticket, device, outcome);
+                }
                 if ticket == Ticket::OPEN {
                     self.handle_open(
                         now,
@@ -142,10 +161,15 @@ impl Fleet {
             }
             Event::BlockOccupied { train, segment } => self.apply_occupation(now, train, segment),
             Event::ObservationRequested { sensor } => _ = self.send_report(now, sensor, now),
-            Event::ReplicaCurrent { .. }
-            | Event::Reconfigured(_)
-            | Event::DetectionRequested { .. }
-            | Event::SwitchCommandReady { .. } => {}
+            Event::DetectionRequested { controller } => {
+                self.send_switch_report(now, self.controllers.get_index(area, controller), now)
+            }
+            // The clock is read again, since a command must not begin after its lifetime.
+            Event::SwitchCommandReady { controller } => self.begin_switch_command(
+                read_monotonic_us(),
+                self.controllers.get_index(area, controller),
+            ),
+            Event::ReplicaCurrent { .. } | Event::Reconfigured(_) => {}
             Event::Recovered { epoch } => self.handle_recovery(now, area, epoch),
         }
     }

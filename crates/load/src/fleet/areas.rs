@@ -48,6 +48,18 @@ pub(crate) struct AreaClients {
     events: VecDeque<NetworkEvent>,
 }
 
+/// `issue_keys` returns the keys that follow those of a generation.
+pub(super) fn replace_keys(
+    client: &mut Client,
+    now: Micros,
+    device: DeviceHandle,
+    issue_keys: impl Fn(u16) -> Option<DeviceKeys>,
+) {
+    if let Some(keys) = issue_keys(client.get_key_generation(device)) {
+        (client.replace_keys(now, device, keys)).expect("the device is the same");
+    }
+}
+
 impl AreaClients {
     pub(super) fn new(
         setup: &Setup,
@@ -147,11 +159,14 @@ impl AreaClients {
         match device {
             DeviceHandle::Sensor(sensor) => {
                 let (client, handle) = self.get_sensor(sensor);
-                let handle = DeviceHandle::Sensor(handle);
-                if let Some(keys) = issue_keys(client.get_key_generation(handle)) {
-                    (client.replace_keys(now, handle, keys)).expect("the device is the same");
-                }
+                replace_keys(client, now, DeviceHandle::Sensor(handle), issue_keys);
             }
+            DeviceHandle::Controller(_) => replace_keys(
+                self.client.get_area_client_mut(area),
+                now,
+                device,
+                issue_keys,
+            ),
             DeviceHandle::Train(TrainHandle(index)) => {
                 let generation = &mut self.trains[index as usize].key_generations[area.index()];
                 if let Some(keys) = issue_keys(*generation) {
@@ -162,7 +177,7 @@ impl AreaClients {
                     .expect("the device is the same");
                 }
             }
-            DeviceHandle::Dispatcher(_) | DeviceHandle::Controller(_) => {}
+            DeviceHandle::Dispatcher(_) => {}
         }
     }
 

@@ -11,11 +11,12 @@ use vumara_protocol::ReplicaMask;
 use vumara_railway::Railway;
 
 use super::clients::Clients;
+use super::controllers::Controllers;
 use super::dispatchers::{create_dispatchers, create_incident_dispatchers, create_stop_sources};
 use super::epochs::create_stream;
 use super::stops::StopTimer;
 use super::{Fleet, SimulatedSensor, SimulatedTrain, Stage};
-use crate::reactions::{HandoverTracker, StopAllTracker, StopTracker};
+use crate::reactions::{HandoverTracker, StopAllTracker, StopTracker, SwitchGrantTracker};
 use crate::schedule::Schedule;
 use crate::setup::{IndexedRegion, NetworkSetup, REQUEST_PERIOD_US, Setup};
 use crate::wait_recorder::{PendingWaits, WaitRecorder};
@@ -161,6 +162,10 @@ impl Fleet {
             });
         }
 
+        let controllers = Controllers::new(&setup, &mut client, &region, &mut random)?;
+        let mut railway = Railway::new(setup.plan.clone(), &region, config.motion_speedup)?;
+        railway.add_controlled_blocks(controllers.iter_blocks());
+
         let dispatchers =
             create_dispatchers(&setup, &mut client, region_index, &region, &train_handles)?;
         let incidents = create_incident_dispatchers(&setup, &mut client, region_index)?;
@@ -195,7 +200,9 @@ impl Fleet {
 
         let initial_statuses = client.list_replica_statuses();
         Ok(Self {
-            railway: Railway::new(setup.plan.clone(), &region, config.motion_speedup)?,
+            railway,
+            controllers,
+            switch_grants: SwitchGrantTracker::new(),
             handovers,
             permission_findings: Default::default(),
             stops: StopTracker::new(),

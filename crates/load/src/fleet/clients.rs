@@ -11,7 +11,7 @@ use vumara_config::ClusterConfig;
 use vumara_layout::AreaId;
 use vumara_protocol::{DeviceId, ReplicaMask};
 
-use super::areas::AreaClients;
+use super::areas::{AreaClients, replace_keys};
 use crate::LoadError;
 use crate::setup::Setup;
 
@@ -190,11 +190,7 @@ impl Clients {
             Some(issuer(device, generation.checked_add(1)?))
         };
         match self {
-            Self::Cluster(client) => {
-                if let Some(keys) = issue_keys(client.get_key_generation(handle)) {
-                    (client.replace_keys(now, handle, keys)).expect("the device is the same");
-                }
-            }
+            Self::Cluster(client) => replace_keys(client, now, handle, issue_keys),
             Self::Network(areas) => areas.reissue_keys(now, area, handle, issue_keys),
         }
     }

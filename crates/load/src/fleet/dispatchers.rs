@@ -79,7 +79,9 @@ pub(super) fn create_incident_dispatchers(
     region_index: usize,
 ) -> Result<Option<IncidentDispatchers>, LoadError> {
     let config = &setup.config;
-    let interval_ms = (config.stuck_sensor_interval_ms).or(config.rescue_interval_ms);
+    let interval_ms = (config.stuck_sensor_interval_ms)
+        .or(config.rescue_interval_ms)
+        .or(config.switch_failure_interval_ms);
     if region_index > 0 || interval_ms.is_none() {
         return Ok(None);
     }
@@ -87,7 +89,7 @@ pub(super) fn create_incident_dispatchers(
     let handles = clients.add_dispatchers(setup, AreaId(0), &[count - 2, count - 3])?;
     Ok(Some(IncidentDispatchers {
         handles: [handles[0], handles[1]],
-        script: IncidentScript::new(config),
+        script: IncidentScript::new(config, setup.clusters[0].roster.sensor_count),
     }))
 }
 
@@ -122,7 +124,7 @@ fn get_source_interval_us(setup: &Setup) -> Option<Micros> {
     setup.config.stop_interval_ms.map(|ms| 2 * ms * 1000)
 }
 
-/// Every region has unexpected occupancies.
+/// Every region has unexpected occupancies, and under control lost detections.
 pub(super) fn create_stop_sources(
     setup: &Setup,
     clients: &mut Clients,
@@ -143,10 +145,12 @@ pub(super) fn create_stop_sources(
             }),
         );
     }
+    let timer = get_source_interval_us(setup)
+        .map(|it| StopTimer::new(it, region_index, setup.region_count));
     Ok(StopSources {
         random,
-        occupancy_timer: get_source_interval_us(setup)
-            .map(|it| StopTimer::new(it, region_index, setup.region_count)),
+        occupancy_timer: timer,
+        detection_timer: timer.filter(|_| setup.clusters.iter().any(|it| it.controls_switches)),
         dispatchers,
     })
 }
@@ -158,7 +162,9 @@ impl Fleet {
         let Some(incidents) = self.incidents.as_mut().filter(|_| is_measuring) else {
             return Ok(());
         };
-        incidents.script.advance_incidents(now, &mut self.railway);
+        incidents
+            .script
+            .advance_incidents(now, &mut self.railway, &self.switch_grants);
         if let Some((index, command)) = incidents.script.create_command(now) {
             let (handle, command) = (incidents.handles[index], command.clone());
             self.send_command(now, handle, &command)?;

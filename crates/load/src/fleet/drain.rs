@@ -19,6 +19,7 @@ impl Fleet {
         for recorder in self.get_recorders() {
             recorder.measured_us.end = end_us;
         }
+        self.switch_grants.record_unfinished(end_us);
         for interval in &mut self.stop_alls.intervals_us {
             interval.end = interval.end.min(end_us);
         }
@@ -35,6 +36,7 @@ impl Fleet {
             && self.reports.pending_count
                 + self.requests.pending_count
                 + self.commands.pending_count
+                + self.controllers.waits.pending_count
                 == 0
     }
 

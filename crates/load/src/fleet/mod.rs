@@ -1,10 +1,11 @@
-//! The trains and sensors of one region, and the client that carries their inputs.
+//! The trains, sensors and controllers of one region, and the client that carries their inputs.
 
 mod answers;
 mod area_waits;
 mod areas;
 mod build;
 mod clients;
+mod controllers;
 mod dispatchers;
 mod drain;
 mod epochs;
@@ -30,12 +31,13 @@ use vumara_railway::{Railway, Region};
 
 use crate::config::convert_to_us;
 use crate::permission_monitor::PermissionFindings;
-use crate::reactions::{HandoverTracker, StopAllTracker, StopTracker};
+use crate::reactions::{HandoverTracker, StopAllTracker, StopTracker, SwitchGrantTracker};
 use crate::schedule::Schedule;
 use crate::setup::Setup;
 use crate::wait_recorder::{PendingWaits, WaitRecorder};
 use crate::{LoadError, LoadResult, Progress};
 use clients::Clients;
+use controllers::Controllers;
 use dispatchers::{IncidentDispatchers, SimulatedDispatcher};
 use stops::{StopSources, StopTimer};
 
@@ -44,7 +46,8 @@ use stops::{StopSources, StopTimer};
 enum Stage {
     /// Sessions are being opened. Their replies tell where an earlier run left the trains.
     Opening,
-    /// Sensors report. Trains wait until the blocks under them are acknowledged as occupied.
+    /// Sensors and controllers report. Trains wait until the blocks under them are acknowledged as
+    /// occupied, and the positions that an earlier run reported are replaced.
     Detecting,
     /// Trains that hold nothing register.
     Registering,
@@ -83,6 +86,7 @@ pub(crate) struct Fleet {
     sensors: Vec<SimulatedSensor>,
     /// In the order of `region.blocks`.
     block_sensors: Vec<SensorHandle>,
+    controllers: Controllers,
     trains: Vec<SimulatedTrain>,
     /// In the order of `region.trains`.
     train_handles: Vec<TrainHandle>,
@@ -124,6 +128,7 @@ pub(crate) struct Fleet {
     handovers: HandoverTracker,
     stops: StopTracker,
     stop_alls: StopAllTracker,
+    switch_grants: SwitchGrantTracker,
     permission_findings: PermissionFindings,
     /// By area, if the history is recorded.
     histories: Vec<(Recorder, PathBuf)>,
@@ -161,7 +166,10 @@ impl Fleet {
             &mut self.handovers.completed_at_borders,
             &mut self.handovers.interrupted,
             &mut self.stops.waits,
+            &mut self.stops.detection_waits,
             &mut self.stop_alls.waits,
+            &mut self.controllers.waits,
+            &mut self.switch_grants.waits,
         ]
         .into_iter()
         .chain(area_recorders.into_iter().flatten())
@@ -190,6 +198,7 @@ impl Fleet {
         self.sensor_schedule
             .next_due_us()
             .min(self.train_schedule.next_due_us())
+            .min(self.controllers.schedule.next_due_us())
     }
 
     /// Returns the counters, and restarts the recent waits. [`Progress::merge`] derives `is_ready`.
@@ -205,8 +214,10 @@ impl Fleet {
         Progress {
             passed_sensor_count: script.map_or(0, |script| script.passed_sensor_count),
             rescued_train_count: script.map_or(0, |script| script.rescued_train_count),
-            device_count: (self.sensors.len() + self.trains.len()) as u64,
-            ready_device_count: (self.ready_sensor_count + self.ready_train_count) as u64,
+            device_count: (self.sensors.len() + self.trains.len() + self.controllers.len()) as u64,
+            ready_device_count: (self.ready_sensor_count
+                + self.ready_train_count
+                + self.controllers.ready_count) as u64,
             request_count: self.requests.answered_count,
             report_count: self.reports.answered_count,
             certified_count: self.certified_count,
@@ -216,6 +227,9 @@ impl Fleet {
             collision_count: statistics.collision_count,
             blocks_entered: statistics.blocks_entered,
             border_crossing_count: statistics.border_crossing_count,
+            switch_move_count: statistics.switch_move_count,
+            derailment_count: statistics.derailment_count,
+            repaired_switch_count: script.map_or(0, |script| script.repaired_switch_count),
             connected_counts,
             is_ready: false,
         }
@@ -223,6 +237,7 @@ impl Fleet {
 
     pub(crate) fn finish(mut self) -> Result<LoadResult, LoadError> {
         self.end_reactions(read_monotonic_us());
+        self.record_unanswered_switch_reports(read_monotonic_us());
         let has_unsent_inputs = self.get_next_due_time() < self.stop_at_us;
         let (now, mut result) = (read_monotonic_us(), self.result);
         if has_unsent_inputs {
@@ -232,6 +247,10 @@ impl Fleet {
         result.reports = self
             .reports
             .finish(now, self.sensors.iter().map(|sensor| &sensor.pending));
+        result.switch_reports = self.controllers.waits.into_log();
+        result.reports.merge(&result.switch_reports);
+        result.switch_grants = self.switch_grants.waits.into_log();
+        result.detection_stops = self.stops.detection_waits.into_log();
         for &(_, scheduled_us) in self.pending_changes.values().flatten() {
             self.changed_reports.record_wait(scheduled_us, now, false);
         }
@@ -254,6 +273,7 @@ impl Fleet {
         if let Some(IncidentDispatchers { script, .. }) = self.incidents {
             result.passed_sensor_count = script.passed_sensor_count;
             result.rescued_train_count = script.rescued_train_count;
+            result.repaired_switch_count = script.repaired_switch_count;
             result.violations.extend(script.violations);
         }
         result.checked_permission_count = self.permission_findings.checked_count;

@@ -7,7 +7,7 @@ use vumara_authority::{
 use vumara_client::{Micros, TrainHandle};
 
 use super::{Clients, Fleet};
-use crate::reactions::Impediment;
+use crate::reactions::{HeldSwitchBlock, Impediment};
 
 impl Fleet {
     /// Returns the block of `segment`, unless a change has added it.
@@ -79,6 +79,21 @@ impl Fleet {
             _ => self.find_impediment(train, &reply, end_index),
         };
         (self.handovers).handle_permission(now, train, &held_blocks, permitted_blocks, impediment);
+        if self.controllers.len() > 0 {
+            let switch_blocks: SmallVec<[_; 8]> =
+                (held_blocks.iter().zip(&reply.authority).enumerate())
+                    .filter(|(_, (block, _))| self.railway.is_controlled(**block))
+                    .map(|(index, (&block, held))| HeldSwitchBlock {
+                        block,
+                        segment: held.segment,
+                        is_usable: !held.is_stopped && index != end_index,
+                    })
+                    .collect();
+            let has_failure = |block| {
+                (self.incidents.as_ref()).is_some_and(|it| it.script.has_failed_switch(block))
+            };
+            (self.switch_grants).handle_reply(now, train, &switch_blocks, has_failure);
+        }
         self.stops.handle_permission(now, train, permitted_blocks);
         (self.stop_alls).handle_permission(now, handle.0, !permitted.is_empty());
     }

@@ -72,6 +72,13 @@ impl Fleet {
                 break;
             }
         }
+        for _ in 0..MAX_REQUEST_PORTION_LENGTH {
+            let Some((index, scheduled_us)) = self.controllers.schedule.pop_due(limit_us) else {
+                break;
+            };
+            self.record_lag(now, scheduled_us);
+            self.send_switch_report(now, index as usize, scheduled_us);
+        }
         if let Some((at_us, factor)) = next_step.filter(|_| self.stage != Stage::Opening) {
             if at_us <= now && at_us <= self.get_next_due_time() {
                 self.load_steps.pop_front();
@@ -88,6 +95,7 @@ impl Fleet {
     fn start_schedules(&mut self, now: Micros, load_factor: f64) {
         self.sensor_schedule.start(now, load_factor);
         self.train_schedule.start(now, load_factor);
+        self.controllers.schedule.start(now, load_factor);
     }
 
     fn advance_start_up(&mut self, now: Micros) -> Result<(), LoadError> {
@@ -107,11 +115,15 @@ impl Fleet {
             Stage::Opening => {
                 self.restore_positions()?;
                 self.report_occupied_blocks(now);
+                (0..self.controllers.len()).for_each(|it| self.send_switch_report(now, it, now));
                 self.start_schedules(now, self.setup.config.initial_load_factor);
                 self.simulated_until_us = now;
                 self.stage = Stage::Detecting;
             }
-            Stage::Detecting if self.undetected_block_count == 0 => {
+            Stage::Detecting
+                if self.undetected_block_count == 0
+                    && self.controllers.ready_count == self.controllers.len() =>
+            {
                 self.stage = Stage::Registering;
                 for index in 0..train_count {
                     self.send_request(now, TrainHandle(index as u32), now)?;
@@ -174,6 +186,8 @@ impl Fleet {
         self.railway.advance(Duration::from_micros(elapsed_us));
         (self.stops).follow_trains(|block| self.railway.get_occupant(block));
         self.begin_due_occupancy(now, scheduled_us);
+        self.begin_due_detection_loss(now, scheduled_us);
+        self.report_switch_changes(now, scheduled_us);
         let changes: Vec<_> = self.railway.drain_sensor_changes().collect();
         for (block, is_occupied) in changes {
             let handle = self.get_sensor(block);

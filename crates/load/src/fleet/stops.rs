@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use vumara_authority::{BlockId, Command, Restriction, RestrictionId, SegmentId, TrainId};
 use vumara_client::{DispatcherHandle, Micros, TrainHandle};
 use vumara_layout::AreaId;
+use vumara_railway::SwitchFailure;
 
 use super::Fleet;
 use crate::LoadError;
@@ -67,6 +68,7 @@ pub(super) struct ScheduledDispatcher {
 pub(super) struct StopSources {
     pub(super) random: ChaCha8Rng,
     pub(super) occupancy_timer: Option<StopTimer>,
+    pub(super) detection_timer: Option<StopTimer>,
     pub(super) dispatchers: Vec<ScheduledDispatcher>,
 }
 
@@ -77,6 +79,7 @@ impl Fleet {
         let start_timer = |timer: &mut StopTimer| timer.due_us = start_us + timer.phase_us;
         self.restart_timer.as_mut().map(start_timer);
         self.stop_sources.occupancy_timer.as_mut().map(start_timer);
+        self.stop_sources.detection_timer.as_mut().map(start_timer);
         for dispatcher in &mut self.stop_sources.dispatchers {
             match &mut dispatcher.duty {
                 Duty::StopTrains(timer) => start_timer(timer),
@@ -90,8 +93,13 @@ impl Fleet {
     }
 
     /// Returns a train without an unfinished stop, and the last block ahead that it is permitted on.
-    /// With `area`, the block is in that area.
-    fn draw_stop_target(&mut self, now: Micros, area: Option<AreaId>) -> Option<(u32, BlockId)> {
+    /// With `area`, the block is in that area. With `needs_switch`, it is the last one whose switches it needs.
+    fn draw_stop_target(
+        &mut self,
+        now: Micros,
+        area: Option<AreaId>,
+        needs_switch: bool,
+    ) -> Option<(u32, BlockId, SegmentId)> {
         if self.trains.is_empty() || self.stops.iter_unfinished().count() >= MAX_UNFINISHED_COUNT {
             return None;
         }
@@ -104,7 +112,9 @@ impl Fleet {
             let permitted =
                 (self.client).get_permitted_blocks(now, handle, |it| occupied.contains(&it));
             // The train must not be about to enter the block, where an occupancy is no stop.
-            let last = permitted.get(occupied.len() + 1..)?.last()?;
+            let mut blocks_ahead = permitted.get(occupied.len() + 1..)?.iter();
+            let last = blocks_ahead
+                .rfind(|it| !needs_switch || self.find_working_switch(it.segment).is_some())?;
             let block = self.find_block(last.segment)?;
             // Three lying replicas can certify any block.
             self.region.blocks.binary_search(&block).ok()?;
@@ -113,7 +123,7 @@ impl Fleet {
             }
             let is_stopping = self.stops.iter_unfinished().any(|it| it.train == train);
             (!is_stopping && !last.is_on_sight && !self.railway.is_reported_occupied(block))
-                .then_some((train, block))
+                .then_some((train, block, last.segment))
         })
     }
 
@@ -121,7 +131,7 @@ impl Fleet {
     pub(super) fn begin_due_occupancy(&mut self, now: Micros, step_us: Micros) {
         let timer = self.stop_sources.occupancy_timer.as_mut();
         if timer.and_then(|it| it.poll_expiry(step_us)).is_some()
-            && let Some((train, block)) = self.draw_stop_target(now, None)
+            && let Some((train, block, _)) = self.draw_stop_target(now, None, false)
         {
             self.railway.set_sensor_stuck(block, true);
             self.stops.begin_stop(Stop {
@@ -133,11 +143,38 @@ impl Fleet {
         }
     }
 
+    /// Returns the index of a switch that `segment` needs, if its block is controlled and has no failure.
+    fn find_working_switch(&self, segment: SegmentId) -> Option<u16> {
+        let block = self.find_block(segment)?;
+        let position = (self.setup.plan.layout().segment_switch_positions(segment)).first()?;
+        let has_failure =
+            (self.incidents.as_ref()).is_some_and(|it| it.script.has_failed_switch(block));
+        (self.railway.is_controlled(block) && !has_failure).then_some(position.switch_index)
+    }
+
+    /// Lets a switch ahead of a train lose its detection at `step_us`, if that is due.
+    pub(super) fn begin_due_detection_loss(&mut self, now: Micros, step_us: Micros) {
+        let timer = self.stop_sources.detection_timer.as_mut();
+        if timer.and_then(|it| it.poll_expiry(step_us)).is_some()
+            && let Some((train, block, segment)) = self.draw_stop_target(now, None, true)
+            && let Some(switch_index) = self.find_working_switch(segment)
+        {
+            (self.railway).fail_switch(block, switch_index, SwitchFailure::LostDetection);
+            self.stops.begin_stop(Stop {
+                train,
+                block: Some(block),
+                cause: StopCause::LostDetection(block, switch_index),
+                start_us: step_us,
+            });
+        }
+    }
+
     /// Undoes the stops that have ended, sends the due commands, and returns when the next is due.
     pub(super) fn send_stop_commands(&mut self, now: Micros) -> Result<Micros, LoadError> {
         for cause in self.stops.ended_causes.drain(..) {
             match cause {
                 StopCause::Occupancy(block) => self.railway.set_sensor_stuck(block, false),
+                StopCause::LostDetection(block, index) => self.railway.repair_switch(block, index),
                 StopCause::Restriction {
                     dispatcher_index,
                     id,
@@ -191,7 +228,7 @@ impl Fleet {
             return script.create_cleanup(may_lift || script.lifts.len() > 1);
         };
         let area = Some(*area);
-        let (train, block) = self.draw_stop_target(now, area)?;
+        let (train, block, _) = self.draw_stop_target(now, area, false)?;
         let block = self.stop_sources.random.random_bool(0.5).then_some(block);
         let restriction = match block {
             Some(block) => Restriction::StopBlocks {

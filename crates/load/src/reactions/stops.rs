@@ -1,5 +1,5 @@
-//! Stops: from a dispatcher's call or an unexpected `Occupied` observation, until the permission of
-//! the affected train shrinks.
+//! Stops: from a dispatcher's call, an unexpected `Occupied` observation or a lost detection, until the
+//! permission of the affected train shrinks.
 
 use vumara_authority::{BlockId, RestrictionId};
 use vumara_client::Micros;
@@ -11,6 +11,8 @@ use crate::wait_recorder::WaitRecorder;
 pub(crate) enum StopCause {
     /// The sensor of the block observes `Occupied`.
     Occupancy(BlockId),
+    /// The switch with this index in the block has lost its detection.
+    LostDetection(BlockId, u16),
     /// The region's stop dispatcher at `dispatcher_index` has imposed `id`.
     Restriction {
         dispatcher_index: usize,
@@ -29,20 +31,23 @@ pub(crate) struct Stop {
 pub(crate) struct StopTracker {
     /// At most one per train, each with whether the train has entered its block.
     stops: Vec<(Stop, bool)>,
-    /// The starts of the stops whose train ran through its block.
-    missed_us: Vec<Micros>,
+    /// The stops whose train ran through its block.
+    missed_stops: Vec<Stop>,
     /// The causes of the stops that have ended, which the caller must undo.
     pub(crate) ended_causes: Vec<StopCause>,
     pub(crate) waits: WaitRecorder,
+    /// Those of lost detections, which are not in `waits`.
+    pub(crate) detection_waits: WaitRecorder,
 }
 
 impl StopTracker {
     pub(crate) fn new() -> Self {
         Self {
             stops: Vec::new(),
-            missed_us: Vec::new(),
+            missed_stops: Vec::new(),
             ended_causes: Vec::new(),
             waits: WaitRecorder::new(),
+            detection_waits: WaitRecorder::new(),
         }
     }
 
@@ -62,8 +67,8 @@ impl StopTracker {
             *is_entered && !is_inside
         });
         for (stop, _) in passed {
-            self.missed_us.push(stop.start_us);
             self.ended_causes.push(stop.cause);
+            self.missed_stops.push(stop);
         }
     }
 
@@ -73,8 +78,8 @@ impl StopTracker {
             stop.train == train
                 && (stop.block).map_or(permitted.is_empty(), |block| !permitted.contains(&block))
         };
-        for (stop, _) in self.stops.extract_if(.., has_effect) {
-            self.waits.record_wait(stop.start_us, now, true);
+        for (stop, _) in Vec::from_iter(self.stops.extract_if(.., has_effect)) {
+            self.record_wait(&stop, now, true);
             self.ended_causes.push(stop.cause);
         }
     }
@@ -82,12 +87,20 @@ impl StopTracker {
     /// Ends all stops. Those that had no effect count with the time until `now`.
     pub(crate) fn record_unfinished(&mut self, now: Micros) {
         for (stop, _) in self.stops.drain(..) {
-            self.missed_us.push(stop.start_us);
             self.ended_causes.push(stop.cause);
+            self.missed_stops.push(stop);
         }
-        for start_us in self.missed_us.drain(..) {
-            self.waits.record_wait(start_us, now, false);
+        for stop in std::mem::take(&mut self.missed_stops) {
+            self.record_wait(&stop, now, false);
         }
+    }
+
+    fn record_wait(&mut self, stop: &Stop, now: Micros, has_effect: bool) {
+        let waits = match stop.cause {
+            StopCause::LostDetection(..) => &mut self.detection_waits,
+            _ => &mut self.waits,
+        };
+        waits.record_wait(stop.start_us, now, has_effect);
     }
 }
 
