@@ -67,6 +67,8 @@ fn list_seeds() -> Vec<Vec<u8>> {
         starts_at_genesis: true,
         unrecorded_devices: Vec::new(),
         changes: Vec::new(),
+        controllers: Vec::new(),
+        first_controlled_height: None,
         guest_dispatchers: Vec::new(),
     };
     header.save(directory.path()).unwrap();

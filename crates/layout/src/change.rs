@@ -1,6 +1,6 @@
 //! Changes that keep every identifier's meaning.
 //!
-//! A block whose name, length or links change is retired, and its replacements are appended. A
+//! A block whose name, length, links or switches change is retired, and its replacements are appended. A
 //! retired block keeps its identifier and its number of segments, but touches no other block. So a
 //! segment means the same track in every layout of a cluster, or no track at all.
 
@@ -24,7 +24,7 @@ pub struct BlockLabels {
     pub is_platform: bool,
     /// See [`Layout::block_station`].
     pub station: Option<String>,
-    /// Its curves, line speeds and switches.
+    /// Its curves, line speeds, and its first switches or their names.
     pub details: BlockDetails,
 }
 

@@ -90,13 +90,15 @@ impl Layout {
 
     /// The switches of `block`. If it has any, two of its links that share a boundary need different
     /// positions of one of them.
+    #[inline]
     pub fn block_switches(&self, block: BlockId) -> &[Switch] {
-        self.switches.get(&block).map_or(&[], Vec::as_slice)
+        self.switches.get_list(block.index())
     }
 
     /// The positions that `segment` and its reverse need, in ascending order of distinct switches.
+    #[inline]
     pub fn segment_switch_positions(&self, segment: SegmentId) -> &[SwitchPosition] {
-        (self.switch_positions.get(&SegmentId(segment.0 & !1))).map_or(&[], Vec::as_slice)
+        self.switch_positions.get_list(segment.index() / 2)
     }
 
     /// A copy of all optional data of `block`, as [`LayoutBuilder::set_details`] takes it.
@@ -114,6 +116,22 @@ impl Layout {
                 false => links.collect(),
             },
         }
+    }
+
+    /// Whether `block` has no switches, or `details` gives it the same ones, up to their names, and
+    /// its links the same positions. Otherwise a change must retire it.
+    pub(crate) fn keeps_switches(&self, block: BlockId, details: &BlockDetails) -> bool {
+        let count_positions =
+            |switches: &[Switch]| Vec::from_iter(switches.iter().map(|it| it.positions.len()));
+        let keeps_positions = |(index, segment): (usize, SegmentId)| {
+            let link = details.links.get(index);
+            self.segment_switch_positions(segment)
+                == link.map_or(&[][..], |it| &it.switch_positions)
+        };
+        let switches = self.block_switches(block);
+        switches.is_empty()
+            || (count_positions(switches) == count_positions(&details.switches)
+                && (self.block_segments(block).step_by(2).enumerate()).all(keeps_positions))
     }
 
     /// The same layout without curves, line speeds, switches and nominal boundaries, as earlier
@@ -152,16 +170,12 @@ impl LayoutBuilder {
         let boundary_pairs = Vec::from_iter(layout.block_links(block));
         let details = (details.normalize(&boundary_pairs))
             .map_err(|error| error.prefix_field(format_args!("blocks[{block}]")))?;
-        if !details.switches.is_empty() {
-            layout.switches.insert(block, details.switches);
-        }
+        layout.switches.insert_list(block.index(), details.switches);
         for (segment, link) in layout.block_segments(block).step_by(2).zip(details.links) {
             if !link.curve_dm.is_empty() {
                 layout.curves_dm.insert(segment, link.curve_dm);
             }
-            if !link.switch_positions.is_empty() {
-                (layout.switch_positions).insert(segment, link.switch_positions);
-            }
+            (layout.switch_positions).insert_list(segment.index() / 2, link.switch_positions);
             if link.line_speeds_kmh != [None; 2] {
                 (layout.line_speeds_kmh).resize(layout.segment_entries.len(), None);
                 layout.line_speeds_kmh[segment.index()..][..2]

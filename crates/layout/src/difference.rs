@@ -33,6 +33,12 @@ impl Layout {
                 change.relabeled_blocks.insert(own, labels);
             }
         }
+        let altered_blocks = (change.relabeled_blocks.iter())
+            .filter(|(block, labels)| !self.keeps_switches(**block, &labels.details));
+        let altered_blocks = BTreeSet::from_iter(altered_blocks.map(|(&block, _)| block));
+        if !altered_blocks.is_empty() {
+            return self.compute_change_retiring(target, &(retired_blocks | &altered_blocks));
+        }
         self.add_unmatched_blocks(target, &mut matching, &mut change);
         self.compare_boundaries(target, &matching, &mut change);
 

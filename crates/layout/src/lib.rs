@@ -39,6 +39,7 @@ mod network;
 mod origin;
 mod partition;
 mod prefetch;
+mod sparse_lists;
 mod succession;
 mod summary;
 mod text;

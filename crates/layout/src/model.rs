@@ -6,6 +6,7 @@ use std::sync::OnceLock;
 use crate::names::NameList;
 use crate::normalize_name;
 use crate::origin::Origin;
+use crate::sparse_lists::SparseLists;
 use crate::{BlockId, Border, BoundaryId, SegmentId, Switch, SwitchPosition};
 
 /// Marks a directed boundary that leads out of the layout.
@@ -88,8 +89,10 @@ pub struct Layout {
     pub(crate) borders: BTreeMap<u32, Border>,
     /// By a link's even segment. No value is empty, here and in the next two maps.
     pub(crate) curves_dm: BTreeMap<SegmentId, Vec<[i32; 2]>>,
-    pub(crate) switch_positions: BTreeMap<SegmentId, Vec<SwitchPosition>>,
-    pub(crate) switches: BTreeMap<BlockId, Vec<Switch>>,
+    /// Per link.
+    pub(crate) switch_positions: SparseLists<SwitchPosition>,
+    /// Per block.
+    pub(crate) switches: SparseLists<Switch>,
     /// Per segment. Segments beyond its end have no line speed.
     pub(crate) line_speeds_kmh: Vec<Option<u16>>,
     pub(crate) digest: OnceLock<[u8; 32]>,

@@ -60,10 +60,21 @@ pub fn list_removed_blocks(
 
 impl Layout {
     /// Returns the layout after a new `change`, whose successions must be total and agree with the
-    /// topology. The checks read no position.
+    /// topology, and which alters no remaining switch. The checks read no position.
     pub fn apply_checked_change(&self, change: &LayoutChange) -> Result<Self, LayoutError> {
         let next = self.apply_changes([change])?;
         self.check_successions(change, &next)?;
+        let mut relabeled_blocks = change.relabeled_blocks.keys();
+        if let Some(&block) =
+            relabeled_blocks.find(|&&it| !self.keeps_switches(it, &next.block_details(it)))
+        {
+            let reason = "must keep its switches and its links' positions, or be retired";
+            return Err(LayoutError::new(
+                "relabeled_blocks",
+                self.block_name(block),
+                reason,
+            ));
+        }
         Ok(next)
     }
 

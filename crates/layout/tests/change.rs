@@ -213,6 +213,31 @@ fn details_and_borders_change_in_place_whatever_the_order_of_links() {
     }
     assert!(next.borders().eq(target.borders()) && next.borders().len() > 0);
     assert_eq!(next.compute_change(&target), LayoutChange::default());
-    let restored = next.apply_checked_change(&next.compute_change(&plain));
-    assert_eq!(restored.unwrap().digest(), plain.digest());
+    // Only the block that loses its switch is retired, and a change cannot relabel it instead.
+    let (mut removal, junction) = (
+        next.compute_change(&plain),
+        next.find_block("Junction").unwrap(),
+    );
+    assert_eq!(removal.retired_blocks, [junction].into());
+    let restored = next.apply_changes([&removal]).unwrap();
+    assert_eq!(
+        restored.clone().without_details().digest(),
+        restored.digest()
+    );
+    assert_eq!(restored.compute_change(&plain), LayoutChange::default());
+    removal = LayoutChange {
+        relabeled_blocks: removal.relabeled_blocks,
+        borders: removal.borders,
+        ..LayoutChange::default()
+    };
+    next.apply_checked_change(&removal).unwrap();
+    removal
+        .relabeled_blocks
+        .insert(junction, Default::default());
+    assert_eq!(
+        next.apply_changes([&removal]).unwrap().digest(),
+        plain.digest()
+    );
+    let error = next.apply_checked_change(&removal).unwrap_err().to_string();
+    assert!(error.contains("must keep its switches"), "{error}");
 }

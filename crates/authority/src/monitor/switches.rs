@@ -95,7 +95,7 @@ impl SafetyMonitor {
     }
 
     /// Whether reports and clamps allow `segment`, in a controlled block, to count as proven.
-    pub(super) fn may_be_proven(&self, segment: SegmentId, judged_at_ms: u64) -> bool {
+    pub fn may_be_proven(&self, segment: SegmentId, judged_at_ms: u64) -> bool {
         let layout = &self.configuration.layout;
         let block = layout.segment_block(segment);
         let Some(entry) = self.switch_blocks.get(&block) else {

@@ -313,6 +313,9 @@ impl<'a> BatchRun<'a> {
         };
         let reply = self.authority.apply_switch_report(&header, report);
         (self.recorder.monitor).check_switch_report(&header, report, &reply)?;
+        self.recorder.call_watcher(|watcher, context| {
+            watcher.handle_switch_report(context, input, block, payload.observation_height, &reply)
+        });
         self.recorder.encode_reply(&reply)?;
         self.recorder
             .record_answer(input, input.compute_digest(), verdict);

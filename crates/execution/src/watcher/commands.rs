@@ -1,4 +1,4 @@
-//! Finds the trains and sensors that a dispatcher's command concerns.
+//! Finds the devices that a dispatcher's command concerns.
 
 use super::watches::Subject;
 use super::{Context, Priority, Watcher};
@@ -62,6 +62,9 @@ impl Watcher {
             | Command::Yield { train, .. }
             | Command::WithdrawYield { train } => {
                 self.watches.outdate_train(train, Priority::Command);
+            }
+            Command::MoveSwitch { block, .. } | Command::ClampSwitch { block, .. } => {
+                self.handle_switch_command(context, block);
             }
             _ => return,
         }

@@ -7,12 +7,14 @@
 mod commands;
 mod index;
 mod requests;
+mod switches;
 mod watches;
 
 pub(crate) use requests::ExecutedRequest;
 
 use crate::state::table::DeviceTable;
 use foldhash::HashMap;
+use switches::SwitchWatches;
 use vumara_authority::{
     BlockId, Configuration, Detection, Encoding, Layout, Report, RestrictionId, SafetyMonitor,
     SegmentId, SensorState, Ticket, TrainId, TrainReply,
@@ -24,7 +26,7 @@ use watches::{Subject, Watches};
 /// Why a device is notified.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Priority {
-    /// A `Clear` was too old for a reply, or a new one has ended an `Unknown`. Dropped in a backlog.
+    /// A `Clear` or a proof was too old for a reply, or a new one has ended that. Dropped in a backlog.
     Refresh,
     /// Any other report or request.
     Urgent,
@@ -66,6 +68,7 @@ impl Context<'_> {
 #[derive(Default)]
 pub(crate) struct Watcher {
     pub(crate) watches: Watches,
+    switches: SwitchWatches,
     /// The blocks in which replies show each restriction that was imposed since the last restore or
     /// change. The map's iteration order reaches no result.
     restricted_blocks: HashMap<RestrictionId, Box<[BlockId]>>,
@@ -90,6 +93,7 @@ impl Watcher {
             ..Self::default()
         };
         watcher.watches.grow_to(configuration);
+        watcher.switches.grow_to(configuration);
         for ticket in tickets {
             let watch = &mut watcher.watches.trains[ticket.train.0 as usize];
             let blocks = (ticket.entries.iter()).filter_map(|it| context.find_block(it.segment));
@@ -126,6 +130,7 @@ impl Watcher {
     }
 
     pub(crate) fn handle_reports(&mut self, context: &Context<'_>, reports: &[Report]) {
+        self.switches.handle_reports(reports);
         visit_prefetched(
             &mut self.watches,
             reports.iter(),
@@ -140,9 +145,15 @@ impl Watcher {
         );
     }
 
-    /// Handles the change to `configuration`. It retires no held block, so it can alter only an obstacle.
+    /// Handles the change to `configuration`. It retires no held block, so it can alter only an obstacle,
+    /// unless it starts the control of switches.
     pub(crate) fn handle_change(&mut self, configuration: &Configuration) {
         self.watches.grow_to(configuration);
+        let had_control = self.switches.has_control();
+        self.switches.grow_to(configuration);
+        if self.switches.has_control() != had_control {
+            self.outdate_all_trains();
+        }
         let subjects = Subject::Block(BlockId(0))..=Subject::Block(BlockId(u32::MAX));
         self.watches.outdate_watchers(subjects, Priority::Command);
         // Restrictions inherit blocks.
@@ -195,8 +206,10 @@ impl Watcher {
             .map(|(block, priority)| (DeviceClass::Sensor(block.0), priority));
         let trains = (self.watches.outdated_trains.drain(..))
             .map(|(train, priority)| (DeviceClass::Train(train.0), priority));
-        (sensors.chain(trains))
-            .filter_map(|(class, priority)| Some((roster.get_device_id(class)?, priority)))
-            .collect()
+        (sensors
+            .chain(trains)
+            .chain(self.switches.drain_controllers()))
+        .filter_map(|(class, priority)| Some((roster.get_device_id(class)?, priority)))
+        .collect()
     }
 }

@@ -85,7 +85,10 @@ impl Watcher {
         if let Outcome::Accepted(end) = reply.outcome {
             self.handle_path(context, executed, end);
         }
-        let is_repeatable = self.handle_description(context, train, reply);
+        let mut is_repeatable = self.handle_description(context, train, reply);
+        if self.switches.has_control() {
+            is_repeatable &= self.handle_held_switches(context, input, &reply.authority);
+        }
         // The queue decided before this extension, after which the claimant may wait for the train.
         let subjects = &self.watches.trains[train.0 as usize].subjects;
         if subjects.iter().any(|it| matches!(it, Subject::Expiry(_)))
@@ -97,7 +100,7 @@ impl Watcher {
     }
 
     /// Returns whether the train held neither `segment` nor its reverse before its request.
-    fn is_granted(&self, segment: SegmentId) -> bool {
+    pub(super) fn is_granted(&self, segment: SegmentId) -> bool {
         (self.previous_path.iter()).all(|previous| previous.0 / 2 != segment.0 / 2)
     }
 
@@ -153,6 +156,9 @@ impl Watcher {
                 && context.monitor.find_holder(block) == Some(train)
             {
                 self.watches.watch_held_block(block, held.detection);
+                if !held.is_stopped {
+                    self.switches.record_proof(block);
+                }
             }
             has_block_restriction |= held.is_stopped
                 || (held.speed_limit_kmh.is_some()

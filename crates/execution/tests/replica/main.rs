@@ -13,6 +13,7 @@ mod relay;
 mod routing;
 mod sessions;
 mod snapshots;
+mod switches;
 mod takeover;
 mod time;
 mod upgrade;

@@ -1,0 +1,166 @@
+//! Finds the controllers, holders and sensors that an event at a controlled block concerns.
+
+use super::watches::Subject;
+use super::{Context, Priority, Watcher};
+use foldhash::{HashMap, HashSet};
+use vumara_authority::{
+    BlockId, Configuration, Controllers, Detection, HeldBlock, Report, SensorState, SwitchReply,
+    TrainId,
+};
+use vumara_protocol::{DeviceClass, Input};
+
+/// What a block's holder knows, or has been notified of, about the proof of its segment.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Proof {
+    #[default]
+    Missing,
+    Present,
+    /// The observation was too old for the holder's newest request.
+    Stale,
+}
+
+#[derive(Default)]
+struct SwitchWatch {
+    proof: Proof,
+    /// That of the controller's last report, or 0 if that preceded the watcher.
+    observation_height: u64,
+}
+
+/// Empty without control. No iteration order reaches a result.
+#[derive(Default)]
+pub(super) struct SwitchWatches {
+    controllers: Controllers,
+    blocks: HashMap<BlockId, SwitchWatch>,
+    /// The blocks whose controller's newest answer is `Deferred`, until their next `Clear`.
+    deferred_blocks: HashSet<BlockId>,
+    outdated_blocks: Vec<(BlockId, Priority)>,
+}
+
+impl SwitchWatches {
+    /// Adds the controlled blocks of `configuration` that are missing.
+    pub(super) fn grow_to(&mut self, configuration: &Configuration) {
+        if configuration.controls_switches {
+            self.controllers = configuration.controllers.clone();
+            for (_, block) in self.controllers.iter() {
+                self.blocks.entry(block).or_default();
+            }
+        }
+    }
+
+    #[inline]
+    pub(super) fn has_control(&self) -> bool {
+        !self.blocks.is_empty()
+    }
+
+    #[inline]
+    pub(super) fn handle_reports(&mut self, reports: &[Report]) {
+        if self.deferred_blocks.is_empty() {
+            return;
+        }
+        for report in reports {
+            if report.state == SensorState::Clear && self.deferred_blocks.remove(&report.block) {
+                self.outdated_blocks.push((report.block, Priority::Urgent));
+            }
+        }
+    }
+
+    /// Records that a reply shows `block` without a stop.
+    #[inline]
+    pub(super) fn record_proof(&mut self, block: BlockId) {
+        if let Some(watch) = self.blocks.get_mut(&block) {
+            watch.proof = Proof::Present;
+        }
+    }
+
+    pub(super) fn drain_controllers(&mut self) -> impl Iterator<Item = (DeviceClass, Priority)> {
+        (self.outdated_blocks.drain(..)).filter_map(|(block, priority)| {
+            let controller = self.controllers.find_controller(block)?;
+            Some((DeviceClass::Dispatcher(controller.0), priority))
+        })
+    }
+}
+
+impl Watcher {
+    /// Handles the `authority` of a reply to `input`, after [`Self::handle_description`]. Returns
+    /// whether an equal reply would need no work.
+    pub(super) fn handle_held_switches(
+        &mut self,
+        context: &Context<'_>,
+        input: &Input,
+        authority: &[HeldBlock],
+    ) -> bool {
+        let mut is_repeatable = true;
+        for held in
+            (authority.iter()).filter(|it| it.is_stopped || it.detection == Detection::Unknown)
+        {
+            let (block, is_granted) = (
+                context.layout.segment_block(held.segment),
+                self.is_granted(held.segment),
+            );
+            let Some(watch) = self.switches.blocks.get_mut(&block) else {
+                continue;
+            };
+            is_repeatable = false;
+            if held.is_stopped && is_granted {
+                watch.proof = Proof::Missing;
+                (self.switches.outdated_blocks).push((block, Priority::Urgent));
+            } else if watch.observation_height < input.header.reference_height {
+                watch.proof = Proof::Stale;
+                if !self.watches.has_backlog {
+                    (self.switches.outdated_blocks).push((block, Priority::Refresh));
+                }
+            }
+        }
+        is_repeatable
+    }
+
+    /// Handles the `input` of the controller of `block`, whose `reply` has passed the monitor.
+    pub(crate) fn handle_switch_report(
+        &mut self,
+        context: &Context<'_>,
+        input: &Input,
+        block: BlockId,
+        observation_height: u64,
+        reply: &SwitchReply,
+    ) {
+        let Some(watch) = self.switches.blocks.get_mut(&block) else {
+            return;
+        };
+        watch.observation_height = observation_height;
+        if let Some(holder) = context.monitor.find_holder(block) {
+            let is_proven = *reply == SwitchReply::Idle && is_set_for(context, holder, block);
+            let proof = match is_proven {
+                true => Proof::Present,
+                false => Proof::Missing,
+            };
+            match std::mem::replace(&mut watch.proof, proof) {
+                previous if previous == proof => {}
+                Proof::Stale if is_proven && self.watches.has_backlog => {}
+                Proof::Stale if is_proven => self.watches.outdate_train(holder, Priority::Refresh),
+                _ => self.watches.outdate_train(holder, Priority::Urgent),
+            }
+        }
+        if *reply == SwitchReply::Deferred {
+            self.switches.deferred_blocks.insert(block);
+            self.refresh_sensors(context, input, std::iter::once(block));
+        } else {
+            self.switches.deferred_blocks.remove(&block);
+        }
+    }
+
+    /// Handles a `MoveSwitch` or `ClampSwitch` that has taken effect.
+    pub(super) fn handle_switch_command(&mut self, context: &Context<'_>, block: BlockId) {
+        (self.switches.outdated_blocks).push((block, Priority::Command));
+        if let Some(holder) = context.monitor.find_holder(block) {
+            self.watches.outdate_train(holder, Priority::Command);
+        }
+        (self.watches).outdate_subject(Subject::Block(block), Priority::Command);
+    }
+}
+
+/// Returns whether the observation and the clamps of `block` fit the segment that `holder` has in it.
+fn is_set_for(context: &Context<'_>, holder: TrainId, block: BlockId) -> bool {
+    (context.monitor.get_path(holder).iter())
+        .find(|&&segment| context.layout.segment_block(segment) == block)
+        .is_some_and(|&segment| context.monitor.may_be_proven(segment, context.time_ms))
+}
