@@ -1,9 +1,10 @@
 //! The switch controllers of a cluster file and its changes.
 
-use vumara_authority::{BlockId, Controllers, DispatcherId};
+use vumara_authority::{BlockId, Controllers, DispatcherId, Layout};
+use vumara_change::{Change, list_blocks_without_controller};
 use vumara_protocol::{DeviceClass, DeviceId};
 
-use crate::ClusterConfig;
+use crate::{ClusterConfig, ConfigError};
 
 /// The most controllers in a cluster file, which must fit into a recovery's manifest.
 pub const MAX_INITIAL_CONTROLLER_COUNT: usize = 1 << 16;
@@ -42,6 +43,27 @@ impl ClusterConfig {
             return None;
         };
         (self.iter_controllers()).find_map(|(id, block)| (id.0 == index).then_some(block))
+    }
+
+    /// Adds to `change` a controller for each block that has switches after it, and no controller.
+    /// `layout` is this configuration's. Call it after all other dispatchers and guests are added.
+    pub fn add_missing_controllers(
+        &self,
+        layout: &Layout,
+        change: &mut Change,
+    ) -> Result<(), ConfigError> {
+        if self.published_changes().iter().any(|it| it.roles.is_none()) {
+            let message = "changes.bin lacks the roles of a change: run `vumara change sync`";
+            return Err(ConfigError::new(&self.path, message));
+        }
+        let next_layout = (layout.apply_changes([&change.layout]))
+            .map_err(|error| ConfigError::new(&self.path, error))?;
+        let blocks =
+            list_blocks_without_controller(&self.to_authority_configuration(next_layout.into()));
+        let [.., dispatcher_count] = &mut change.amendment.device_counts;
+        *dispatcher_count = dispatcher_count.saturating_add(blocks.len() as u32);
+        change.roles.controller_blocks = blocks;
+        Ok(())
     }
 
     pub(crate) fn validate_controller_blocks(&self) -> Result<(), String> {

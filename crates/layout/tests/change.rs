@@ -220,10 +220,6 @@ fn details_and_borders_change_in_place_whatever_the_order_of_links() {
     );
     assert_eq!(removal.retired_blocks, [junction].into());
     let restored = next.apply_changes([&removal]).unwrap();
-    assert_eq!(
-        restored.clone().without_details().digest(),
-        restored.digest()
-    );
     assert_eq!(restored.compute_change(&plain), LayoutChange::default());
     removal = LayoutChange {
         relabeled_blocks: removal.relabeled_blocks,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use vumara_authority::DispatcherId;
 use vumara_config::IssuedGenerations;
 use vumara_execution::StateMachine;
 use vumara_protocol::{DeviceClass, DeviceId};
@@ -12,6 +13,8 @@ use vumara_protocol::{DeviceClass, DeviceId};
 pub enum DeviceName {
     /// The sensor of the block with this name.
     Sensor(String),
+    /// The switch controller of the block with this name.
+    Controller(String),
     /// The train with this index.
     Train(u32),
     /// The dispatcher with this index.
@@ -22,6 +25,7 @@ impl std::fmt::Display for DeviceName {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Self::Sensor(block) => write!(formatter, "sensor:{block}"),
+            Self::Controller(block) => write!(formatter, "controller:{block}"),
             Self::Train(index) => write!(formatter, "train:{index}"),
             Self::Dispatcher(index) => write!(formatter, "dispatcher:{index}"),
         }
@@ -59,6 +63,7 @@ pub(super) fn list_raised_generations(
         state.chain().current().roster,
         &state.configuration().layout,
     );
+    let controllers = &state.configuration().controllers;
     let get_generation = |device| state.get_session(device).map(|(generation, _)| generation);
     let mut generations = BTreeMap::from_iter(
         (issued.iter_ranges().filter(|_| may_have_lost_answers))
@@ -67,6 +72,9 @@ pub(super) fn list_raised_generations(
     for Revocation { device, generation } in revocations {
         let class = match device {
             DeviceName::Sensor(name) => layout.find_block(name).map(|it| DeviceClass::Sensor(it.0)),
+            DeviceName::Controller(name) => (layout.find_block(name))
+                .and_then(|block| controllers.find_controller(block))
+                .map(|it| DeviceClass::Dispatcher(it.0)),
             DeviceName::Train(index) => Some(DeviceClass::Train(*index)),
             DeviceName::Dispatcher(index) => Some(DeviceClass::Dispatcher(*index)),
         };
@@ -86,7 +94,10 @@ pub(super) fn list_raised_generations(
                     .to_string(),
             ),
             DeviceClass::Train(index) => DeviceName::Train(index),
-            DeviceClass::Dispatcher(index) => DeviceName::Dispatcher(index),
+            DeviceClass::Dispatcher(index) => match controllers.find_block(DispatcherId(index)) {
+                Some(block) => DeviceName::Controller(layout.block_name(block).into()),
+                None => DeviceName::Dispatcher(index),
+            },
         };
         (generation > get_generation(device)?).then_some(RaisedGeneration {
             device,

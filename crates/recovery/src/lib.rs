@@ -16,6 +16,7 @@ mod output;
 mod reconstruction;
 mod signing;
 mod survivor;
+mod switches;
 #[cfg(test)]
 mod tests;
 mod upgrades;
@@ -43,6 +44,7 @@ pub use self::signing::{
     SigningReport, create_first_keys, replace_recovery_keys, sign_last_statement,
 };
 use self::survivor::Survivor;
+pub use self::switches::{DeletedClamp, SwitchLosses};
 
 /// Any 3 intact logs include one of the 5 that voted for a batch. But 2 may be faulty and look intact,
 /// as a disk does that has reverted to an earlier state.
@@ -119,6 +121,8 @@ pub struct RecoveryReport {
     pub fence_duration_ms: u64,
     /// What stops the trains.
     pub stops: Stops,
+    /// Empty if no answer can be lost.
+    pub switch_losses: SwitchLosses,
 }
 
 /// Writes the next epoch of `old_cluster` to `output_directory`, which must be missing or empty.
@@ -252,6 +256,10 @@ pub fn recover_cluster(
         fence_duration_ms,
     };
     let (genesis, stops) = recovered.stop_trains(&mut changes, recovery)?;
+    let switch_losses = match may_have_lost_answers {
+        true => SwitchLosses::from_state(&state)?,
+        false => SwitchLosses::default(),
+    };
     let mut discarded_replacements = Vec::from_iter(
         (unverified_links.iter()).filter_map(|(link, _)| link.amendment.get_new_key()),
     );
@@ -313,6 +321,7 @@ pub fn recover_cluster(
         unverified_changes,
         fence_duration_ms,
         stops,
+        switch_losses,
     })
 }
 

@@ -77,10 +77,11 @@ pub fn format_difference(
             "~ routes of simulated trains: {removed_count} removed, {added_count} added"
         ));
     }
+    lines.extend(list_control_lines(change, next.1));
     let (current, next) = (current.0, next.0);
     compare_fields("roster", &current.roster, &next.roster, &mut lines);
     if let Some(first_guest) = change.iter_added_guests().next() {
-        let last_guest = next.roster.dispatcher_count - 1;
+        let last_guest = first_guest.0 + change.roles.guest_count - 1;
         lines.push(format!(
             "+ dispatchers {} to {last_guest} are guests",
             first_guest.0
@@ -99,6 +100,23 @@ pub fn format_difference(
         .iter()
         .map(|line| format!("{}\n", escape_invisible(line)))
         .collect()
+}
+
+fn list_control_lines(change: &Change, layout: &Layout) -> Vec<String> {
+    let (mut lines, blocks) = (Vec::new(), &change.roles.controller_blocks);
+    if !blocks.is_empty() {
+        lines.push(format!(
+            "+ {} controllers, which roster.dispatcher_count includes, of blocks {}",
+            blocks.len(),
+            join_names(layout, blocks.iter().copied())
+        ));
+    }
+    if change.roles.starts_switch_control {
+        lines.push(
+            "! switch control begins, and cannot end: trains stop at each switch that no controller proves".into(),
+        );
+    }
+    lines
 }
 
 fn describe_block(layout: &Layout, block: BlockId) -> String {

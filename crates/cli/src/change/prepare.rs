@@ -39,6 +39,12 @@ pub struct Arguments {
     /// The number of a neighbouring area's dispatchers to add after those, as guests
     #[arg(long, value_name = "N", default_value_t = 0)]
     add_guest_dispatchers: u32,
+    /// Give each block with switches a controller, so that these can run before control begins
+    #[arg(long)]
+    add_controllers: bool,
+    /// Begin to set and prove switches, and add the missing controllers. No change turns this off
+    #[arg(long)]
+    control_switches: bool,
     /// A TOML file with the time limits and quotas that change
     #[arg(long, value_name = "FILE")]
     parameters: Option<PathBuf>,
@@ -140,6 +146,13 @@ pub fn run(config: &ClusterConfig, arguments: Arguments) -> Result<()> {
         implementation: arguments.implementation,
         addresses,
     });
+    change.roles.starts_switch_control = arguments.control_switches;
+    if arguments.add_controllers
+        || arguments.control_switches
+        || (config.controls_switches && change.has_layout_change())
+    {
+        config.add_missing_controllers(&layout, &mut change)?;
+    }
     ensure!(
         change != unchanged,
         "nothing differs from configuration_number={}",

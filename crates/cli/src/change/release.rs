@@ -24,7 +24,8 @@ pub struct Arguments {
     /// Upgrade to the program with this digest, as `vumara upgrade stage` prints it. This asks each
     /// replica for its trial statement, and combines with no other change
     #[arg(long, value_name = "DIGEST", value_parser = parse_digest, conflicts_with_all = [
-        "layout", "add_trains", "add_dispatchers", "add_guest_dispatchers", "parameters", "replica"
+        "layout", "add_trains", "add_dispatchers", "add_guest_dispatchers", "add_controllers",
+        "control_switches", "parameters", "replica"
     ])]
     release: Option<Digest>,
     /// At most 2 replicas whose statements are not needed. Each counts as faulty until it has the program

@@ -3,6 +3,7 @@
 use std::io::{self, BufWriter, Write};
 
 use anyhow::Result;
+use vumara_authority::DispatcherId;
 use vumara_layout::{BlockId, escape_invisible};
 use vumara_observer::format_time;
 use vumara_protocol::DeviceClass;
@@ -17,7 +18,7 @@ pub struct Arguments {
     #[command(flatten)]
     console: ConsoleArguments,
     /// Only this class of devices
-    #[arg(long, value_parser = ["sensor", "train", "dispatcher"])]
+    #[arg(long, value_parser = ["sensor", "controller", "train", "dispatcher"])]
     class: Option<String>,
     /// Only the devices whose generation is lower, and which therefore await a rotation
     #[arg(long, value_name = "N")]
@@ -32,6 +33,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let mut console = arguments.console.connect(&mut config)?;
     console.follow_changes(&mut config)?;
     let (roster, layout) = (config.roster, config.load_layout()?);
+    let controllers = config.list_controllers();
     let devices = console.client.list_devices(console.timeout)?;
     let mut output = BufWriter::new(io::stdout().lock());
     if !arguments.json {
@@ -46,7 +48,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 ("sensor", layout.block_name(BlockId(block)).into())
             }
             Some(DeviceClass::Train(index)) => ("train", index.to_string()),
-            Some(DeviceClass::Dispatcher(index)) => ("dispatcher", index.to_string()),
+            Some(DeviceClass::Dispatcher(index)) => {
+                match controllers.find_block(DispatcherId(index)) {
+                    Some(block) if layout.is_retired(block) => continue,
+                    Some(block) => ("controller", layout.block_name(block).into()),
+                    None => ("dispatcher", index.to_string()),
+                }
+            }
             _ => continue,
         };
         let (generation, session) = (device.generation, device.session);

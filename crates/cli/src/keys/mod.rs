@@ -8,12 +8,13 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use vumara_authority::{Controllers, DispatcherId};
 use vumara_config::{
     ClusterConfig, ObserverKeys, ProvisioningFile, Visibility, create_file, read_device_keys,
     write_device_keys, write_toml,
 };
-use vumara_protocol::{DeviceClass, MacKey, MasterSecret};
+use vumara_protocol::{DeviceClass, DeviceId, MacKey, MasterSecret};
 
 use crate::arguments::ClusterArgument;
 
@@ -82,15 +83,59 @@ pub struct Devices {
     /// The name of a sensor's block. May be repeated
     #[arg(long, value_name = "BLOCK")]
     sensor: Vec<String>,
+    /// The name of a switch controller's block. May be repeated
+    #[arg(long, value_name = "BLOCK")]
+    controller: Vec<String>,
+    /// The controllers of all blocks that are not retired
+    #[arg(long, conflicts_with = "controller")]
+    all_controllers: bool,
     /// A dispatcher's index. A file has at most one dispatcher
     #[arg(long, value_name = "INDEX")]
     dispatcher: Vec<u32>,
     /// The devices of this key file, each with its generation
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["train", "sensor", "dispatcher"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["train", "sensor", "controller", "all_controllers", "dispatcher"])]
     devices_of: Option<PathBuf>,
     /// An observer's index, from 0 to 65535. `init` issues 0
-    #[arg(long, value_name = "INDEX", conflicts_with_all = ["train", "sensor", "dispatcher", "devices_of", "generation"])]
+    #[arg(long, value_name = "INDEX", conflicts_with_all = ["train", "sensor", "controller", "all_controllers", "dispatcher", "devices_of", "generation"])]
     observer: Option<u16>,
+}
+
+impl Devices {
+    /// Returns the devices that `--controller` or `--all-controllers` names.
+    fn select_controllers(
+        &self,
+        config: &ClusterConfig,
+        controllers: &Controllers,
+    ) -> Result<Vec<DeviceId>> {
+        if self.controller.is_empty() && !self.all_controllers {
+            return Ok(Vec::new());
+        }
+        let layout = config.load_layout()?;
+        let find_device = |block| {
+            let controller = controllers.find_controller(block)?;
+            config
+                .roster
+                .get_device_id(DeviceClass::Dispatcher(controller.0))
+        };
+        let advice = "`vumara change prepare --add-controllers` adds one to each block with switches, and `vumara change sync` fetches such a change";
+        if self.all_controllers {
+            let devices = Vec::from_iter(layout.iter_live_blocks().filter_map(find_device));
+            ensure!(
+                !devices.is_empty(),
+                "the cluster has no controllers: {advice}"
+            );
+            return Ok(devices);
+        }
+        let find_named_device = |name: &String| {
+            let block = (layout.find_block(name)).with_context(|| {
+                format!("--controller {name:?} is not the name of a block in the layout")
+            })?;
+            find_device(block).with_context(|| {
+                format!("--controller {name:?}: the block has no controller: {advice}")
+            })
+        };
+        self.controller.iter().map(find_named_device).collect()
+    }
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -135,7 +180,12 @@ fn issue_keys(
         )?);
     }
     let roster = config.roster;
-    let mut device_ids = Vec::new();
+    let controllers = config.list_controllers();
+    let is_controller = |index| controllers.find_block(DispatcherId(index)).is_some();
+    if let Some(index) = devices.dispatcher.iter().find(|&&it| is_controller(it)) {
+        bail!("--dispatcher {index} is a switch controller: name its block with --controller");
+    }
+    let mut device_ids = devices.select_controllers(&config, &controllers)?;
     let trains = (devices.train.iter()).map(|&index| {
         (
             DeviceClass::Train(index),
@@ -188,7 +238,7 @@ fn issue_keys(
                 ensure!(
                     (old.keys.iter().zip(&current.keys)).any(|(old, current)| old == current),
                     "{}: the keys of device={device} are invalid in epoch={}, where that identifier \
-                     may be another device's: name it with --sensor, --train or --dispatcher",
+                     may be another device's: name it with --sensor, --controller, --train or --dispatcher",
                     path.display(),
                     config.epoch
                 );
@@ -197,7 +247,7 @@ fn issue_keys(
         }
     }
     let dispatcher_count = (generations.keys())
-        .filter(|&&it| matches!(roster.classify_device(it), Some(DeviceClass::Dispatcher(_))))
+        .filter(|&&it| matches!(roster.classify_device(it), Some(DeviceClass::Dispatcher(index)) if !is_controller(index)))
         .count();
     ensure!(
         dispatcher_count <= 1,

@@ -59,7 +59,7 @@ pub struct Arguments {
     /// Give a replica a new master secret although its machine has a key file, which may be stolen. May be repeated
     #[arg(long, value_name = "INDEX", value_parser = parse_replica)]
     renew_replica: Vec<ReplicaId>,
-    /// Revoke the keys of train:INDEX, dispatcher:INDEX or sensor:BLOCK: all that were issued, or those below GENERATION. May be repeated
+    /// Revoke the keys of train:INDEX, dispatcher:INDEX, sensor:BLOCK or controller:BLOCK: all that were issued, or those below GENERATION. May be repeated
     #[arg(long, value_name = "DEVICE[=GENERATION]", value_parser = parse_revocation)]
     revoke: Vec<Revocation>,
     /// Print the result as JSON
@@ -179,7 +179,8 @@ fn parse_revocation(text: &str) -> Result<Revocation> {
         Some(("train", index)) => DeviceName::Train(index.parse()?),
         Some(("dispatcher", index)) => DeviceName::Dispatcher(index.parse()?),
         Some(("sensor", block)) => DeviceName::Sensor(block.into()),
-        _ => bail!("expected train:INDEX, dispatcher:INDEX or sensor:BLOCK"),
+        Some(("controller", block)) => DeviceName::Controller(block.into()),
+        _ => bail!("expected train:INDEX, dispatcher:INDEX, sensor:BLOCK or controller:BLOCK"),
     };
     Ok(Revocation { device, generation })
 }

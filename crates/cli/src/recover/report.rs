@@ -6,7 +6,9 @@ use anyhow::Result;
 use serde_json::json;
 use vumara_config::{ClusterConfig, ClusterDirectory};
 use vumara_protocol::{MATCH_QUORUM, StatementContent};
-use vumara_recovery::{COMPLETE_SURVIVOR_COUNT, RecoveryReport, SigningReport, Stops};
+use vumara_recovery::{
+    COMPLETE_SURVIVOR_COUNT, RecoveryReport, SigningReport, Stops, SwitchLosses,
+};
 
 const LOST_ANSWER_STEPS: &str = "\
 Answers may be lost, so proposals, on-sight permits and passages were withdrawn. Before lifting the stop:
@@ -83,6 +85,23 @@ pub fn write_report(output: &mut impl Write, report: &RecoveryReport) -> Result<
         true => writeln!(output, "{LOST_ANSWER_STEPS}")?,
         false => writeln!(output, "No answer is lost, even if 2 replicas were faulty.")?,
     }
+    Ok(write_switch_losses(output, &report.switch_losses)?)
+}
+
+fn write_switch_losses(output: &mut impl Write, losses: &SwitchLosses) -> io::Result<()> {
+    if losses.may_have_lost_control {
+        writeln!(
+            output,
+            "The new epoch does not control switches. If a lost change had begun that, repeat it before lifting the stop."
+        )?;
+    }
+    for clamp in &losses.deleted_clamps {
+        writeln!(
+            output,
+            "The clamp of switch {:?} of block {:?} in position {:?} is deleted. Clamp it again if staff confirm that it is still secured.",
+            clamp.switch, clamp.block, clamp.position
+        )?;
+    }
     Ok(())
 }
 
@@ -94,6 +113,8 @@ pub fn write_json(output: &mut impl Write, report: &RecoveryReport) -> Result<()
     let raised_generations = report.raised_generations.iter().map(
         |it| json!({"device": it.device.0, "name": it.name.to_string(), "generation": it.generation}),
     );
+    let deleted_clamps = (report.switch_losses.deleted_clamps.iter())
+        .map(|it| json!({"block": it.block, "switch": it.switch, "position": it.position}));
     let value = json!({
         "epoch": report.cluster.epoch,
         "height": report.cluster.genesis.batch.height,
@@ -101,6 +122,8 @@ pub fn write_json(output: &mut impl Write, report: &RecoveryReport) -> Result<()
         "may_have_lost_answers": report.may_have_lost_answers,
         "stop_order": report.stops.stop_order.0,
         "on_sight_stops": Vec::from_iter(on_sight_stops),
+        "deleted_clamps": Vec::from_iter(deleted_clamps),
+        "controls_switches": report.cluster.controls_switches,
         "renewed_replicas": report.renewed_replicas,
         "raised_generations": Vec::from_iter(raised_generations),
         "missing_signature_count": report.signing.as_ref().map(|it| it.missing_count),
