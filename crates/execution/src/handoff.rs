@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU64;
 use std::sync::Arc;
+use vumara_authority::Controllers;
 use vumara_change::Chain;
 use vumara_protocol::frame::{Acknowledgement, SessionHint};
 use vumara_protocol::{Answer, AnswerTree, DeviceId, InputHeader, InputList, Outcome, Signature};
@@ -118,6 +119,8 @@ pub struct Outbox {
     pub(crate) session_hints: Vec<(ConnectionId, SessionHint)>,
     /// A longer chain. It precedes the answers, and is never discarded.
     pub(crate) chain: Option<Chain>,
+    /// A longer table of controllers. It is never discarded either.
+    pub(crate) controllers: Option<Controllers>,
 }
 
 impl Outbox {
@@ -131,6 +134,7 @@ impl Outbox {
             self.notifications.append(&mut other.notifications);
             self.session_hints.append(&mut other.session_hints);
             self.chain = other.chain.take().or(self.chain.take());
+            self.controllers = other.controllers.take().or(self.controllers.take());
         }
     }
 
@@ -147,6 +151,7 @@ impl Outbox {
             && self.notifications.is_empty()
             && self.session_hints.is_empty()
             && self.chain.is_none()
+            && self.controllers.is_none()
     }
 
     /// Discards the contents. Devices resend their inputs, so this costs only time.

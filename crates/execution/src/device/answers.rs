@@ -20,6 +20,9 @@ impl DeviceEndpoint {
     /// Drains `outbox`, and holds back answers for the interval that their connection chose.
     /// Returns the time by which it must be called again.
     pub fn write_paced_answers(&mut self, now: Micros, outbox: &mut Outbox) -> Option<Micros> {
+        if let Some(controllers) = outbox.controllers.take() {
+            self.verifier.controllers = controllers;
+        }
         if let Some(chain) = outbox.chain.take() {
             self.follow_chain(&chain);
         }

@@ -6,7 +6,7 @@ use super::seals::SealState;
 use super::senders::Sender;
 use crate::{Arrival, ConnectionId};
 use arrayvec::ArrayVec;
-use vumara_authority::{Command, ControllerPayload, Encoding, Request};
+use vumara_authority::{Command, ControllerPayload, DispatcherId, Encoding, Request};
 use vumara_change::{ClusterCommand, is_cluster_payload};
 use vumara_consensus::Micros;
 use vumara_protocol::frame::{
@@ -286,6 +286,12 @@ impl Connection {
             }
             result => result?,
         };
+        // Execution would ignore it, but it would compete with dispatchers' commands until then.
+        if let (InputKind::Command, DeviceClass::Dispatcher(index)) = (header.kind, class)
+            && (context.verifier.controllers.find_block(DispatcherId(index))).is_some()
+        {
+            return Err(InputError::WrongKind(header.device, header.kind).into());
+        }
         let decoded = match header.kind {
             InputKind::Open | InputKind::Report => Ok(()),
             InputKind::Request if matches!(class, DeviceClass::Dispatcher(_)) => {

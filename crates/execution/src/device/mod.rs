@@ -100,6 +100,7 @@ impl DeviceEndpoint {
             verifier: Verifier {
                 secrets: DeviceSecrets::new(master_secret, &key_epochs),
                 roster: identity.cluster.roster,
+                controllers: Default::default(),
                 key_table: Default::default(),
                 signed_secret_id: Default::default(),
             },

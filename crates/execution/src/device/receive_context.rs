@@ -36,6 +36,8 @@ pub struct EndpointStatistics {
 pub(super) struct Verifier {
     pub(super) secrets: DeviceSecrets,
     pub(super) roster: DeviceRoster,
+    /// Empty until execution has a state.
+    pub(super) controllers: vumara_authority::Controllers,
     pub(super) key_table: Arc<KeyTable>,
     pub(super) signed_secret_id: OnceCell<SignedSecretId>,
 }

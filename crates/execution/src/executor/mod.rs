@@ -93,6 +93,8 @@ pub struct Executor {
     statistics: ExecutorStatistics,
     /// The longest chain that any state has had.
     chain: Chain,
+    /// How many controllers the device threads know.
+    controller_count: usize,
     retirement_tick: Option<u64>,
     /// The last tick before the newest upgrade. A checkpoint follows its batch.
     upgrade_tick: Option<u64>,
@@ -126,6 +128,7 @@ impl Executor {
             unanswered_batch: None,
             is_reply_enabled: false,
             chain: Chain::new(identity.cluster.clone()),
+            controller_count: 0,
             retirement_tick: None,
             upgrade_tick: None,
             link_answer: None,

@@ -30,7 +30,7 @@ pub fn find_retirement_tick(identity: &Identity, chain: &Chain) -> Option<u64> {
 }
 
 impl Executor {
-    /// Follows the state's device table, chain and implementation. Call it whenever it has changed.
+    /// Follows the state's device table, controllers, chain and implementation. Call it whenever it has changed.
     pub(super) fn follow_state(&mut self) {
         let Some(state) = &mut self.state else {
             return;
@@ -39,6 +39,13 @@ impl Executor {
         if !Arc::ptr_eq(&self.table, state.table()) {
             self.table = state.table().clone();
             self.routes.set_table(self.table.clone());
+        }
+        let controllers = &state.configuration().controllers;
+        if controllers.len() > self.controller_count {
+            self.controller_count = controllers.len();
+            for outbox in &mut self.output.outboxes {
+                outbox.controllers = Some(controllers.clone());
+            }
         }
         let identity = &self.replies.identity;
         if state.chain().is_ahead_of(&self.chain) {

@@ -300,8 +300,24 @@ fn switch_commands_notify_the_controller_and_the_holder() {
 fn a_controller_sends_no_command_and_a_dispatcher_no_switch_report() {
     let mut junction = Junction::start(get_tables(), true);
     let before = junction.get_state().export_snapshot().unwrap().switches;
-    let command = create_command(junction.controller, 0, &Command::ShowBlock { block: BLOCK });
-    assert_eq!(junction.execute_input(command), None);
+    let command = create_command(
+        junction.controller,
+        100,
+        &Command::ShowBlock { block: BLOCK },
+    );
+    let (device, replica) = (command.header.device, &mut junction.fixture.replica);
+    let connection = replica.connect();
+    let error = replica.send_bytes(connection, &connection.encode_frame(&command));
+    assert!(
+        error
+            .unwrap_err()
+            .to_string()
+            .contains("may not send kind=Command")
+    );
+    // Replicas that lag behind the change may still list it.
+    replica.execute_batch([command.clone()]);
+    let answer = junction.get_state().get_last_answer(device).unwrap();
+    assert_ne!(answer.input_digest, command.compute_digest());
     let report = junction.create_report(DISPATCHERS[0], Position(1), None);
     assert_eq!(junction.execute_input(report), None);
     assert_eq!(
