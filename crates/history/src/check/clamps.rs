@@ -90,7 +90,7 @@ impl Clamps {
         }
         Self {
             by_block: IntervalIndex::new(intervals),
-            is_unknown: !context.header.starts_at_genesis,
+            is_unknown: !context.header.starts_at_genesis && context.header.controls_switches(0),
         }
     }
 

@@ -32,7 +32,7 @@ pub(super) struct BlockRequest {
 }
 
 impl KnownState<'_> {
-    /// Whether a closure, a stop or a yield order keeps the train of `ticket` from `block`.
+    /// Whether a closure, a stop, a yield order or a clamp keeps the train of `ticket` from `block`.
     fn is_restricted(&self, ticket: &Ticket, block: BlockId, position: Position) -> Option<bool> {
         let has_passage = self
             .passages
@@ -47,6 +47,8 @@ impl KnownState<'_> {
                 .has_effect(Effect::Stop(ticket.train, &[block]), position),
             self.yield_orders
                 .has_order(ticket.train, position, |it| it.block == block),
+            // A ticket does not record its segments, so no clamp certainly rules one out.
+            (self.switches.clamps.has_clamp(block, position, |_| true)).filter(|it| !it),
         ];
         let is_restricted = results.contains(&Some(true));
         (is_restricted || !results.contains(&None)).then_some(is_restricted)

@@ -1,12 +1,14 @@
 //! One controller's reports, in execution order.
 
+use super::operations::Operation;
 use super::position::{Position, Window};
 use super::report::Subject;
 use super::sessions::Chain;
 use super::{Context, Promise};
 use crate::Micros;
 use vumara_authority::{
-    BlockId, Encoding, Layout, SwitchDetection, SwitchPosition, SwitchReply, SwitchReport,
+    BlockId, ControllerPayload, Encoding, Layout, SwitchDetection, SwitchPosition, SwitchReply,
+    SwitchReport,
 };
 use vumara_protocol::InputKind;
 
@@ -65,24 +67,33 @@ fn matches_switches(layout: &Layout, block: BlockId, detections: &[SwitchDetecti
         && detections.iter().enumerate().all(is_valid)
 }
 
-fn decode_payload(payload: &[u8]) -> Option<(u64, SwitchReport)> {
-    let (height, report) = payload.split_first_chunk()?;
-    Some((
-        u64::from_le_bytes(*height),
-        SwitchReport::decode(report).ok()?,
-    ))
+/// Checks that a successful open of the controller of `block` names that block.
+fn check_open(context: &Context<'_>, block: BlockId, open: &Operation) {
+    if (open.response.as_ref()).is_some_and(|it| it.decision[..] != block.0.to_le_bytes()) {
+        let reason = "the answer does not name the controller's block";
+        context.report_violation(Promise::Switches, &open.get_subject(), reason);
+    }
 }
 
 impl Controller {
     /// Omits opens, and inputs that are not switch reports.
     pub fn decode_chain(context: &Context<'_>, block: BlockId, chain: Chain) -> Self {
-        let inputs = (chain.into_iter()).filter(|(_, it)| it.input.header.kind != InputKind::Open);
-        let steps = inputs.filter_map(|(window, operation)| {
+        let steps = chain.into_iter().filter_map(|(window, operation)| {
+            if operation.input.header.kind == InputKind::Open {
+                check_open(context, block, &operation);
+                return None;
+            }
             let (header, subject) = (operation.input.header, operation.get_subject());
-            let payload = decode_payload(operation.input.payload());
+            let payload = ControllerPayload::decode(operation.input.payload());
             let reply = (operation.response.as_ref()).map(|it| SwitchReply::decode(&it.decision));
-            let (InputKind::Request, Some((observation_height, report)), Ok(reply)) =
-                (header.kind, payload, reply.transpose())
+            let (
+                InputKind::Request,
+                Ok(ControllerPayload {
+                    observation_height,
+                    report,
+                }),
+                Ok(reply),
+            ) = (header.kind, payload, reply.transpose())
             else {
                 if operation.response.is_some() {
                     let reason = "the switch report or its reply is malformed";

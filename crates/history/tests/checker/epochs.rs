@@ -19,7 +19,7 @@ impl Script {
         (self.service).recover(kept, may_have_lost_answers, duration_ms)
     }
 
-    fn recover_all(&mut self) -> OtherEpoch {
+    pub fn recover_all(&mut self) -> OtherEpoch {
         self.recover_from(self.service.clone_machine(), true)
     }
 

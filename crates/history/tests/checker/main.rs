@@ -11,6 +11,8 @@ mod script;
 mod seeded_violations;
 mod serials;
 mod service;
+mod switch_workload;
+mod switches;
 mod takeovers;
 mod unconfirmed;
 mod workload;

@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rayon::prelude::*;
 use std::collections::BTreeSet;
-use vumara_authority::{CommandReply, Encoding, TrainReply};
+use vumara_authority::{CommandReply, Encoding, SwitchReply, TrainReply};
 use vumara_protocol::{DeviceClass, Outcome};
 
 const BATCH_COUNT: u32 = 300;
@@ -26,6 +26,19 @@ fn assert_no_violation(service: &Service, seed: u64) {
     assert!(report.statistics.certificate_count > 0, "seed={seed}");
 }
 
+/// Turns some of `devices` into unrecorded ones.
+fn omit_random_devices(workload: &mut Workload, devices: [u32; 3]) {
+    let Service {
+        header, entries, ..
+    } = &mut workload.service;
+    for device in devices {
+        if workload.random.random() {
+            header.unrecorded_devices.push(device..device + 1);
+        }
+    }
+    entries.retain(|(_, entry)| !header.is_unrecorded(entry.get_device()));
+}
+
 /// Iterates over the debug representations of the decisions.
 fn iter_decisions(service: &Service) -> impl Iterator<Item = String> {
     service.entries.iter().filter_map(|(_, entry)| {
@@ -38,6 +51,11 @@ fn iter_decisions(service: &Service) -> impl Iterator<Item = String> {
                 _ if answer.decision.is_empty() => format!("{:?}", answer.outcome),
                 DeviceClass::Train(_) => {
                     format!("{:?}", TrainReply::decode(&answer.decision).ok()?)
+                }
+                DeviceClass::Dispatcher(index)
+                    if (service.header.controllers.iter()).any(|it| it.0.0 == index) =>
+                {
+                    format!("{:?}", SwitchReply::decode(&answer.decision).ok()?)
                 }
                 _ => format!("{:?}", CommandReply::decode(&answer.decision).ok()?),
             },
@@ -100,6 +118,42 @@ fn correct_histories_of_an_area_pass() {
 }
 
 #[test]
+fn correct_histories_with_controlled_switches_pass() {
+    let collect_decisions = |seed: u64| {
+        let mut workload =
+            Workload::with_switches(seed, [0.0, 0.02, 0.1, 0.3, 0.7][seed as usize % 5]);
+        workload.run_batches(BATCH_COUNT / 3);
+        match seed % 7 {
+            0 => workload.restart_recording(),
+            1 => _ = workload.change_parameters(),
+            _ => {}
+        }
+        workload.run_batches(BATCH_COUNT);
+        if seed % 7 == 2 {
+            let roster = workload.service.header.roster;
+            let first_train = roster.sensor_count;
+            let devices = [
+                first_train,
+                first_train + roster.train_count,
+                roster.device_count() - 1,
+            ];
+            omit_random_devices(&mut workload, devices);
+        }
+        assert_no_violation(&workload.service, seed);
+        Vec::from_iter(iter_decisions(&workload.service).filter(|_| seed < 100))
+    };
+    let decisions: BTreeSet<_> = iter_seeds().flat_map_iter(collect_decisions).collect();
+    let cases = "Idle|Deferred|Mismatch|positions: []|positions: [Switch|clamps: [Switch|command: Some|\
+        SwitchClamped|UnknownSwitch|Refused(BlockHeld { holder|TrainId(4294967294)|Controller(";
+    for case in cases.split('|') {
+        assert!(
+            decisions.iter().any(|it| it.contains(case)),
+            "no reply has case={case}"
+        );
+    }
+}
+
+#[test]
 fn correct_histories_with_a_change_of_the_parameters_pass() {
     let run_seed = |&seed: &u64| {
         let mut workload = create_lossy_workload(seed);
@@ -132,16 +186,12 @@ fn correct_histories_with_unrecorded_devices_pass() {
     iter_seeds().for_each(|seed| {
         let mut workload = create_lossy_workload(seed);
         workload.run_batches(BATCH_COUNT);
-        let Service {
-            header, entries, ..
-        } = &mut workload.service;
-        let first_train = header.roster.sensor_count;
-        for device in [5, first_train + 1, first_train + header.roster.train_count] {
-            if workload.random.random() {
-                header.unrecorded_devices.push(device..device + 1);
-            }
-        }
-        entries.retain(|(_, entry)| !header.is_unrecorded(entry.get_device()));
+        let roster = workload.service.header.roster;
+        let first_train = roster.sensor_count;
+        omit_random_devices(
+            &mut workload,
+            [5, first_train + 1, first_train + roster.train_count],
+        );
         assert_no_violation(&workload.service, seed);
     });
 }
@@ -220,4 +270,9 @@ fn most_altered_replies_to_trains_are_detected_if_a_tenth_of_the_answers_are_los
 #[test]
 fn nearly_every_altered_reply_in_an_area_is_detected_if_no_answer_is_lost() {
     assert!(compute_detection_rate(Workload::in_area, 0.0) > 0.98);
+}
+
+#[test]
+fn nearly_every_altered_reply_under_switch_control_is_detected_if_no_answer_is_lost() {
+    assert!(compute_detection_rate(Workload::with_switches, 0.0) > 0.97);
 }

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use vumara_authority::{Configuration, DispatcherId, Encoding, Layout, Parameters, RestrictionId};
+use vumara_authority::{
+    Configuration, Controllers, DispatcherId, Encoding, Layout, Parameters, RestrictionId,
+};
 use vumara_change::{Amendment, Change, ClusterCommand, Link};
 use vumara_execution::{Implementation, StateMachine, create_genesis};
 use vumara_history::{
@@ -92,17 +94,22 @@ pub struct Service {
 }
 
 impl Service {
+    /// It controls the switches of `layout`, if that has any.
     pub fn new(layout: Layout, parameters: Parameters, train_count: u32, seed: u64) -> Self {
         let is_area = layout.borders().len() > 0;
+        let switch_blocks = layout
+            .blocks()
+            .filter(|it| !layout.block_switches(*it).is_empty());
+        let controllers = Controllers::from_iter((3..).map(DispatcherId).zip(switch_blocks));
         let configuration = Configuration {
-            controls_switches: false,
-            controllers: Default::default(),
+            controls_switches: !controllers.is_empty(),
             // An area has a neighbour, whose dispatcher is the last.
             guest_dispatchers: Vec::from_iter(is_area.then_some(DispatcherId(2))),
             layout: Arc::new(layout),
             parameters,
             train_count,
-            dispatcher_count: 3,
+            dispatcher_count: 3 + controllers.len() as u32,
+            controllers,
         };
         let mut implementations = Implementation::list_all();
         let implementation = implementations.remove(seed as usize % implementations.len());
@@ -120,8 +127,8 @@ impl Service {
             },
             parameters,
             layout: configuration.layout.clone(),
-            controllers: Vec::new(),
-            first_controlled_height: None,
+            controllers: configuration.controllers.iter().collect(),
+            first_controlled_height: configuration.controls_switches.then_some(0),
             guest_dispatchers: configuration.guest_dispatchers.clone(),
             starts_at_genesis: true,
             unrecorded_devices: Vec::new(),

@@ -19,7 +19,7 @@ fn execute_logged(script: &mut Script, input: Input) {
 }
 
 /// The eastbound train holds `length` blocks at an open, then takes 5, and releases all but one.
-fn release_in_new_session(script: &mut Script, length: u32) {
+pub fn release_in_new_session(script: &mut Script, length: u32) {
     script.execute_move(EASTBOUND_TRAIN, length);
     let header = InputHeader {
         device: DeviceId(EASTBOUND_TRAIN),

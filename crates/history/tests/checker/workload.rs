@@ -1,12 +1,13 @@
 //! Random devices that contend for a small layout, with every kind of input and mistake.
 
 use crate::service::{Entry, Service};
+use crate::switch_workload::add_switches;
 use rand::rngs::ChaCha8Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use vumara_authority::{
-    BlockId, Command, Device, DispatcherId, Encoding, Layout, Parameters, Request, Restriction,
-    RestrictionId, SegmentId, TrainId,
+    BlockId, Command, ControllerPayload, Device, DispatcherId, Encoding, Layout, Parameters,
+    Request, Restriction, RestrictionId, SegmentId, TrainId,
 };
 use vumara_layout::{BlockLabels, Border, LayoutChange, LinkDetails};
 use vumara_protocol::{DeviceClass, DeviceId, Input, InputHeader, InputKind};
@@ -105,6 +106,17 @@ impl Workload {
         Self::with_layout(seed, loss_probability, create_area_layout())
     }
 
+    /// The cluster controls switches. With an odd `seed`, it is an area.
+    pub fn with_switches(seed: u64, loss_probability: f64) -> Self {
+        let single: &[&[_]] = &[&[Some(0)], &[Some(1)]];
+        let double: &[&[_]] = &[&[Some(0), None], &[Some(1), Some(1)]];
+        let layout = match seed % 2 {
+            0 => add_switches(&create_layout(), &[(1, single), (4, double), (7, single)]),
+            _ => add_switches(&create_area_layout(), &[(1, double), (6, &[&[Some(1)]])]),
+        };
+        Self::with_layout(seed, loss_probability, layout)
+    }
+
     fn with_layout(seed: u64, loss_probability: f64, layout: Layout) -> Self {
         let parameters = Parameters {
             report_interval_ms: 200,
@@ -159,7 +171,7 @@ impl Workload {
     }
 
     /// Returns a number below `count`, and rarely `count` itself.
-    fn choose_id(&mut self, count: u32) -> u32 {
+    pub fn choose_id(&mut self, count: u32) -> u32 {
         match self.random.random_bool(0.02) {
             true => count,
             false => self.random.random_range(0..count),
@@ -301,7 +313,9 @@ impl Workload {
             Device::Train(train),
             Device::Dispatcher(DispatcherId(id.0)),
         ];
+        let has_switches = !self.service.header.controllers.is_empty();
         self.last_command = match self.random.random_range(0..84) {
+            10..=12 | 29..=34 | 37..=44 if has_switches => self.create_switch_command(block),
             0 | 1 => impose(Restriction::Closure { blocks }),
             2 => impose(Restriction::StopBlocks { blocks }),
             3 => impose(Restriction::SpeedLimit { blocks, speed_kmh }),
@@ -376,12 +390,9 @@ impl Workload {
         command.with_serial(serial)
     }
 
-    fn create_input(&mut self, device: DeviceId, held_paths: &[Vec<SegmentId>]) -> Input {
-        let (generation, session) = self.service.machine.get_session(device).unwrap();
-        let roster = self.service.header.roster;
-        let is_sensor = matches!(roster.classify_device(device), Some(DeviceClass::Sensor(_)));
+    fn choose_reference_height(&mut self, is_report: bool) -> u64 {
         // A height above the newest is premature in a report. An old one is honest in a request.
-        let reference_height = match (self.random.random_range(0..20), is_sensor) {
+        match (self.random.random_range(0..20), is_report) {
             (0, true) => u64::MAX - 1,
             (0, false) => self.service.find_height(0) + self.random.random_range(0..3),
             (1..4, _) => self
@@ -389,7 +400,14 @@ impl Workload {
                 .find_height(self.random.random_range(0..800_000)),
             (_, true) => self.service.find_height(0),
             (_, false) => self.service.find_height(700_000),
-        };
+        }
+    }
+
+    fn create_input(&mut self, device: DeviceId, held_paths: &[Vec<SegmentId>]) -> Input {
+        let (generation, session) = self.service.machine.get_session(device).unwrap();
+        let roster = self.service.header.roster;
+        let is_sensor = matches!(roster.classify_device(device), Some(DeviceClass::Sensor(_)));
+        let reference_height = self.choose_reference_height(is_sensor);
         self.sequence += 1;
         let mut header = InputHeader {
             device,
@@ -423,6 +441,19 @@ impl Workload {
                     0 => self.create_request(held).encode(),
                     _ => self.create_border_request(index as usize, held).encode(),
                 };
+            }
+            DeviceClass::Dispatcher(index)
+                if let Some(&(_, block)) =
+                    (self.service.header.controllers.iter()).find(|it| it.0.0 == index) =>
+            {
+                header.kind = InputKind::Request;
+                let observation_height = self.choose_reference_height(true);
+                let report = self.create_switch_report(block);
+                payload = ControllerPayload {
+                    observation_height,
+                    report,
+                }
+                .encode();
             }
             DeviceClass::Dispatcher(_) => {
                 header.kind = InputKind::Command;
