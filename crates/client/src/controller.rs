@@ -1,7 +1,8 @@
 //! One block's switch controller: its obligations under rule 31.
 
 use vumara_authority::{
-    Encoding, Serial, SwitchCommand, SwitchDetection, SwitchReply, SwitchReport,
+    ControllerPayload, Encoding, MAX_CONTROLLED_SWITCH_COUNT, Serial, SwitchCommand,
+    SwitchDetection, SwitchReply, SwitchReport,
 };
 use vumara_protocol::frame::AnswerFrame;
 use vumara_protocol::{Answer, DeviceKeys, InputKind, Outcome, ReplicaId};
@@ -231,13 +232,13 @@ impl Controller {
 
 /// A report that is too long for an input fits no block, so it is sent without detections.
 fn encode_payload(observation_height: u64, report: &SwitchReport) -> Vec<u8> {
-    let payload = [&observation_height.to_le_bytes()[..], &report.encode()].concat();
-    if payload.len() <= InputKind::Request.max_payload_bytes() {
-        return payload;
+    let mut report = report.clone();
+    if report.detections.len() > MAX_CONTROLLED_SWITCH_COUNT {
+        report.detections.clear();
     }
-    let empty_report = SwitchReport {
-        detections: Vec::new(),
-        executed_serial: None,
-    };
-    encode_payload(observation_height, &empty_report)
+    ControllerPayload {
+        observation_height,
+        report,
+    }
+    .encode()
 }

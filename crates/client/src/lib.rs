@@ -1,7 +1,8 @@
 //! Train, sensor, switch controller and dispatcher clients, and the output voter. `docs/clients.md` is the manual.
 //!
 //! [`Client`] holds all logic and does no I/O. [`Transport`] connects it to sockets.
-//! [`TrainClient`], [`SensorClient`] and [`DispatcherClient`] combine the two into blocking calls.
+//! [`TrainClient`], [`SensorClient`], [`ControllerClient`] and [`DispatcherClient`] combine the two
+//! into blocking calls.
 //! [`NetworkClient`] and [`NetworkTrainClient`] serve trains that cross borders, and
 //! [`NetworkDispatcherClient`] a dispatcher whose orders do.
 
@@ -32,7 +33,8 @@ mod transport;
 mod voter;
 
 pub use blocking::{
-    Certified, ClientError, DispatcherClient, SensorClient, ServiceConfig, TrainClient,
+    Certified, ClientError, ControllerClient, DispatcherClient, SensorClient, ServiceConfig,
+    SwitchDriver, SwitchState, TrainClient,
 };
 pub use client::{Client, UsageError};
 pub use command_date::MAX_WAIT_US as MAX_COMMAND_WAIT_US;

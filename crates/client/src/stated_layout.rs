@@ -6,7 +6,8 @@ use crate::DeviceHandle;
 
 /// A recovery can lose the change to the application's layout. Trains and dispatchers are then refused
 /// until it is repeated. A sensor's block has the same number in every layout of its cluster, and that
-/// repetition needs its reports. So it states the initial layout instead.
+/// repetition needs its reports. So it states the initial layout instead, and so does a controller, whose
+/// block keeps its switches.
 pub(crate) struct StatedLayout {
     tag: LayoutTag,
     /// `tag` is known to be that of a layout that the cluster has had, in some epoch.
@@ -30,7 +31,11 @@ impl StatedLayout {
 
     pub(crate) fn get_tag(&self, device: DeviceHandle) -> &LayoutTag {
         match (device, &self.initial_tag) {
-            (DeviceHandle::Sensor(_), Some(initial_tag)) if self.is_verified => initial_tag,
+            (DeviceHandle::Sensor(_) | DeviceHandle::Controller(_), Some(initial_tag))
+                if self.is_verified =>
+            {
+                initial_tag
+            }
             _ => &self.tag,
         }
     }

@@ -9,7 +9,8 @@ use std::path::Path;
 
 use support::*;
 use vumara_authority::{
-    Command, Encoding, Parameters, RestrictionId, SensorState, TrainId, TrainReply,
+    Command, Encoding, Parameters, RestrictionId, SensorState, SwitchCommand, SwitchDetection,
+    SwitchReply, TrainId, TrainReply,
 };
 use vumara_change::{Amendment, Link, ReplicaAddresses, SignedLink};
 use vumara_client::{
@@ -124,11 +125,6 @@ fn create_description(segments: &[u32]) -> TrainReply {
     }
 }
 
-fn accept_last_open(mock: &mut MockCluster) {
-    let answer = create_answer(&mock.get_last_input(), Vec::new());
-    mock.send_answer(&[4, 5, 6], &answer);
-}
-
 fn refuse_last_open(mock: &mut MockCluster, outcome: Outcome, session: u32) {
     let answer = Answer {
         outcome,
@@ -188,11 +184,11 @@ fn adoption_abandons_a_command_and_repeats_a_query() {
         let keys = derive_keys(ROSTER.sensor_count + ROSTER.train_count, 0);
         let dispatcher = mock.client.add_dispatcher(GroupId(0), keys).unwrap();
         (mock.client.send_command(mock.now, dispatcher, &command)).unwrap();
-        accept_last_open(&mut mock);
+        mock.accept_last_open();
         assert_eq!(mock.get_last_input().payload(), command.encode());
 
         recover_default_cluster(&mut mock);
-        accept_last_open(&mut mock);
+        mock.accept_last_open();
         let is_repeated = mock.get_last_input().header.kind == InputKind::Command;
         assert_eq!(is_repeated, command.is_query());
         assert_eq!(mock.client.has_pending_command(dispatcher), is_repeated);
@@ -218,6 +214,28 @@ fn a_sensor_reports_only_once_the_manifest_is_stored_and_without_an_old_height()
         (header.value & REPORT_STATE_MASK, header.reference_height),
         (REPORT_CLEAR_AFTER_OCCUPIED, 0)
     );
+}
+
+#[test]
+fn a_controller_drops_its_command_and_reports_only_once_the_manifest_is_stored() {
+    let mut mock = MockCluster::new();
+    let controller = mock.add_controller();
+    let report_switches = |mock: &mut MockCluster| {
+        (mock.client).report_switches(mock.now, controller, &[SwitchDetection::Position(0)], false);
+        mock.get_last_input().header.kind == InputKind::Request
+    };
+    assert!(report_switches(&mut mock));
+    mock.answer_last_input(&SwitchReply::Execute(SwitchCommand {
+        serial: Default::default(),
+        positions: Vec::new(),
+    }));
+
+    recover_default_cluster(&mut mock);
+    assert_eq!(mock.client.take_switch_command(mock.now, controller), None);
+    mock.accept_last_open();
+    assert!(!report_switches(&mut mock));
+    mock.client.confirm_stored_epoch(NEW_EPOCH);
+    assert!(report_switches(&mut mock));
 }
 
 #[test]

@@ -1,7 +1,8 @@
-//! Blocking clients for one train, a group of sensors and one dispatcher.
+//! Blocking clients for one train, a group of sensors or switch controllers, and one dispatcher.
 //!
 //! Connections are served only during a call.
 
+mod controller;
 mod dispatcher;
 mod renewal_delay;
 mod report_schedule;
@@ -20,6 +21,7 @@ use vumara_protocol::{
     AnswerCertificate, Cluster, DeviceId, MATCH_QUORUM, Outcome, REPLICA_COUNT, ReplicaMask,
 };
 
+pub use self::controller::{ControllerClient, SwitchDriver, SwitchState};
 pub use self::dispatcher::DispatcherClient;
 pub use self::sensor::SensorClient;
 pub use self::train::TrainClient;
@@ -28,6 +30,9 @@ use crate::{
     Transport, UsageError, read_monotonic_us,
 };
 
+/// How long a client of several devices waits for the change that added one.
+const ROSTER_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// What a device must know about a cluster. All of it is in the public cluster file.
 #[derive(Clone, Debug)]
 pub struct ServiceConfig {
@@ -35,7 +40,7 @@ pub struct ServiceConfig {
     pub cluster: Arc<Cluster>,
     /// The report interval and the permission lifetime.
     pub parameters: Parameters,
-    /// The layout that sensors and dispatchers state. A train states its own.
+    /// The layout that sensors, controllers and dispatchers state. A train states its own.
     pub layout_digest: [u8; 32],
     /// The replicas' device listeners.
     pub addresses: [SocketAddr; REPLICA_COUNT],
@@ -96,6 +101,9 @@ pub enum ClientError {
     /// The [`SensorClient`] has no keys for this block.
     #[error("block={} has no sensor in this client", .0.0)]
     UnknownBlock(BlockId),
+    /// The block has no proof until a report fits.
+    #[error("the detections of block={} do not fit its switches, or it is retired", .0.0)]
+    SwitchMismatch(BlockId),
     /// Three replicas signed a decision that this version cannot read.
     #[error("the certified decision cannot be decoded: {0}")]
     Decision(#[from] DecodeError),

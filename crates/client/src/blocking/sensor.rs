@@ -14,11 +14,9 @@ use crate::{
 };
 
 use super::{
-    ClientError, Driver, ServiceConfig, check_session, compute_deadline, create_timeout_error,
+    ClientError, Driver, ROSTER_TIMEOUT, ServiceConfig, check_session, compute_deadline,
+    create_timeout_error,
 };
-
-/// How long [`SensorClient::new`] waits for the change that added a sensor.
-const ROSTER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Sensors that share one set of connections. Each repeats its state every `report_interval_ms`,
 /// provided that the application keeps calling [`Self::run_for`].

@@ -11,8 +11,8 @@ use vumara_authority::{
     AuthorityEnd, Detection, Encoding, HeldBlock, Parameters, Request, SegmentId, TrainReply,
 };
 use vumara_client::{
-    Action, Client, ConnectionError, ConnectionId, DeviceHandle, Endpoint, Event, GroupId, Micros,
-    SensorHandle, TrainHandle,
+    Action, Client, ConnectionError, ConnectionId, ControllerHandle, DeviceHandle, Endpoint, Event,
+    GroupId, Micros, SensorHandle, TrainHandle,
 };
 use vumara_protocol::frame::{
     Acknowledgement, DeviceFrame, Hello, KeyName, KeyResponseFrame, NonceFrame, PROTOCOL_VERSION,
@@ -26,6 +26,8 @@ pub const ROSTER: DeviceRoster = DeviceRoster {
     dispatcher_count: 2,
     ..DeviceRoster::EMPTY
 };
+/// It has the last identifier of the dispatchers' class.
+pub const CONTROLLER: DeviceId = DeviceId(ROSTER.sensor_count + ROSTER.train_count + 1);
 pub const MS: Micros = 1000;
 /// The batch time of every answer that a test does not alter.
 pub const BATCH_TIME_MS: u64 = 5_000_000;
@@ -589,6 +591,21 @@ impl MockCluster {
         self.acknowledge_last_input();
         self.take_events();
         sensor
+    }
+
+    pub fn accept_last_open(&mut self) {
+        let answer = create_answer(&self.get_last_input(), Vec::new());
+        self.send_answer(&[4, 5, 6], &answer);
+    }
+
+    /// Adds [`CONTROLLER`] with an open session to group 0.
+    pub fn add_controller(&mut self) -> ControllerHandle {
+        let keys = derive_keys(CONTROLLER.0, 0);
+        let controller = self.client.add_controller(GroupId(0), keys).unwrap();
+        (self.client).open_session(self.now, DeviceHandle::Controller(controller));
+        self.accept_last_open();
+        self.take_events();
+        controller
     }
 
     /// Adds an unregistered train with an open session to group 0.
