@@ -1,6 +1,8 @@
 //! Devices, consoles and observers that keep the files of epoch 0 through recoveries of real processes.
 
 mod support;
+#[path = "adoption/switches.rs"]
+mod switches;
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};

@@ -113,13 +113,20 @@ impl LocalCluster {
         train_count: u32,
         parameters: Parameters,
     ) -> Self {
+        Self::create_with_options(layout, train_count, |it| it.parameters = parameters)
+    }
+
+    pub fn create_with_options(
+        layout: Layout,
+        train_count: u32,
+        edit_options: impl FnOnce(&mut InitOptions),
+    ) -> Self {
         let temporary = tempfile::tempdir().unwrap();
         let mut ports = PortReservations::default();
         let addresses = ports.reserve_replica_addresses().unwrap();
-        let options = InitOptions {
-            parameters,
-            ..InitOptions::new(Arc::new(layout), train_count, addresses)
-        };
+        let mut options = InitOptions::new(Arc::new(layout), train_count, addresses);
+        options.parameters = create_parameters();
+        edit_options(&mut options);
         let config = initialize_cluster(temporary.path(), &options).unwrap();
         let directory = ClusterDirectory(temporary.path().to_owned());
         for replica in ReplicaId::all() {
