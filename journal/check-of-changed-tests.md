@@ -151,3 +151,6 @@ No second reader has checked these yet. [The causes](flaky-tests.md) are listed 
 | `console_and_audit_continue_*` | **Changed assertions:** the journey from the stop's time may show a grant if it marks its time as disputed, and may read the old epoch if it warns of uncertain times. | Equal unless the output states a dispute. It does not check that the dispute is justified, which `observer/tests/observer/labels.rs` does. |
 | `the_upgraded_cluster_keeps_its_state_*` | It does not wait for replica 3, whose key the pending change replaces, to be ready. | **Weaker** by that readiness, which lasted only until the replica exited. |
 | `test_a_train_keeps_its_session_and_permission_through_an_upgrade` | It waits for the line in the log of replica 0. | Equal |
+| `test_an_observer_follows_to_another_release_*`, `test_a_client_follows_changes_and_rotates_its_keys` | **Changed assertions:** a request after the changes is repeated, with the sensors' reports, until it is granted. | They no longer require the first request to succeed on reports from the test's start, which expire after 60 s. `test_a_train_keeps_its_session_*` still does. |
+| Every user of `run_vumara` in `cli/tests/support` and `test_changes.py` | A console without `--timeout-s` waits 60 s or 120 s instead of 10 s. | The assertions are unchanged. The default was an incidental limit on speed, which the simulator tests in virtual time. |
+| `run_final_checks` in `simulator/src/areas/schedule.rs` | After it restarts a train, the 6 s timeout of the last availability check begins at the end of that train's withholding (rule 23), instead of 2 s after the restart. | **Later** by that withholding. Seeds 4000700040, 4000700094 and 4000700182 failed although the service kept the rule. |

@@ -12,6 +12,8 @@
 | `removal_stops_the_train_next_door_*` | The second dispatcher's reply had an expiry 31 s before its batch, and 60 s after the cluster's start. | The first guess, an expired proposal, was wrong. The confirmation had the earliest date, as a command does whose session takes 7 s to open, and the cluster was older than the window. All clusters were about 10 times slower for 100 s, until a test that syncs 7 copies of the program ended. That the disk caused this is not confirmed. | A window of 1 h, and less load in CI |
 | `power_loss_of_one_area_spares_*` | 6 runs on a busy machine had 1 to 6 border crossings, and it requires one. No log of the failure remained. | The run ended after a duration. | `until.border_crossing_count` |
 | `console_and_audit_continue_*` | By reading. No log of the failure remained. | After a stall an observer disputes times, and a query by time then includes those batches. | The test accepts what is marked as disputed. |
+| `test_an_observer_follows_to_another_release_*` | It failed after 95 s, at a load average of 200. | Its sensors reported once, and a report expires after 60 s. | It repeats the reports. |
+| `an_upgraded_cluster_recovers_*` | On 2 cores that compilers shared, ordering stalled for 10 s. | The console's default `--timeout-s` of 10 | The tests' consoles wait for 60 s or more. |
 
 ## Load in CI
 
@@ -24,4 +26,3 @@
 
 - **Temporary directories in memory** would remove disk stalls, but also direct I/O and real syncs from every test on processes.
 - **A stable checkpoint after every start** passed, but makes restarts longer, during which queue tickets could expire.
-- **A longer default for `--timeout-s` in tests** helps only for stalls over 10 s, which fail other assertions anyway.

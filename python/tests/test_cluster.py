@@ -5,6 +5,7 @@ import json
 import re
 import subprocess
 import sys
+import time
 
 import pytest
 from local_cluster import REPOSITORY, TIMEOUT_S, LocalCluster
@@ -13,6 +14,7 @@ from vumara import (
     ConfigError,
     KeysRevokedError,
     LayoutMismatchError,
+    Sensor,
     SensorState,
     commands,
     load_cluster,
@@ -69,6 +71,16 @@ def request_path(client, train, path):
     train.send_move(path, range(len(path)))
     client.wait_for_answers(train, timeout_s=TIMEOUT_S)
     return [block.segment for block in train.get_permitted_path([0])]
+
+
+def wait_for_path(client, train, path):
+    """Repeat the request, and the reports of `register_train`, which expire after 60 s."""
+    deadline_s = time.monotonic() + TIMEOUT_S
+    while request_path(client, train, path) != path:
+        assert time.monotonic() < deadline_s, train.reply
+        for sensor in client._devices.values():
+            if isinstance(sensor, Sensor):
+                sensor.report_state(sensor.acknowledged_state)
 
 
 def test_grant_survives_a_restart_of_all_replicas_and_of_the_train(cluster, client):

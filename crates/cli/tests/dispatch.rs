@@ -274,7 +274,7 @@ fn a_command_without_a_certified_reply_has_an_unknown_result() {
     let directory = cluster.directory.0.clone();
     let output = std::thread::scope(|scope| {
         let line = format!(
-            "dispatch --cluster . --json --certificate c.json lift{}",
+            "dispatch --cluster . --timeout-s 10 --json --certificate c.json lift{}",
             " 1".repeat(10_000)
         );
         let directory = &directory;

@@ -46,15 +46,23 @@ pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
     }
 }
 
-/// Runs `vumara` in `directory` until it exits.
+/// Runs `vumara` in `directory` until it exits. A console's `--timeout-s` defaults to [`TIMEOUT`].
 pub fn run_vumara(
     directory: &Path,
     arguments: impl IntoIterator<Item = impl AsRef<OsStr>>,
 ) -> Output {
+    let arguments = Vec::from_iter(arguments.into_iter().map(|it| it.as_ref().to_owned()));
+    let has_prefix = |prefix| (arguments.iter()).any(|it| it.to_string_lossy().starts_with(prefix));
+    let has_word = |word| arguments.iter().any(|it| it == word);
+    let has_session =
+        has_word("dispatch") || has_word("change") && (has_word("confirm") || has_word("sync"));
+    let timeout = (has_session && !has_prefix("--timeout-s"))
+        .then(|| format!("--timeout-s={}", TIMEOUT.as_secs()));
     Command::new(BINARY)
         .current_dir(directory)
         .env_remove("VUMARA_CLUSTER")
         .args(arguments)
+        .args(timeout)
         .output()
         .unwrap()
 }
