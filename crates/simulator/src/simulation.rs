@@ -6,7 +6,8 @@ use crate::host::Host;
 use crate::injection::Injections;
 use crate::world::{HostId, World};
 use crate::{
-    CLIENT_COUNT, Check, Config, Delivery, MILLISECOND, Micros, Random, Report, SECOND, Waits,
+    CLIENT_COUNT, Check, Config, Delivery, MILLISECOND, Micros, NEVER, Random, Report, SECOND,
+    Waits,
 };
 use rand::SeedableRng;
 use std::rc::Rc;
@@ -202,14 +203,27 @@ impl Simulation {
         true
     }
 
+    /// Returns the index and the deadline of the first process with the earliest deadline.
+    fn find_due_process(&self) -> (usize, Micros) {
+        let world = &self.world;
+        let (mut earliest, mut index) = ((0, NEVER), 0);
+        let mut add_deadline = |time| {
+            if time < earliest.1 {
+                earliest = (index, time);
+            }
+            index += 1;
+        };
+        (self.hosts.iter()).for_each(|host| add_deadline(host.next_deadline(world)));
+        (0..CLIENT_COUNT).for_each(|index| add_deadline(self.fleet.next_deadline(index, world)));
+        add_deadline(self.next_check_at);
+        add_deadline(world.load.due_at);
+        earliest
+    }
+
     /// Runs the process that is due first. Returns false if none is due by `end`.
     fn run_step(&mut self, end: Micros) -> bool {
         let world = &self.world;
-        let deadlines = (self.hosts.iter().map(|host| host.next_deadline(world)))
-            .chain((0..CLIENT_COUNT).map(|index| self.fleet.next_deadline(index, world)))
-            .chain([self.next_check_at, world.load.due_at]);
-        let (index, time) = (deadlines.enumerate().min_by_key(|(_, time)| *time))
-            .expect("there is always a next check");
+        let (index, time) = self.find_due_process();
         if time > end {
             self.world.now = end;
             return false;

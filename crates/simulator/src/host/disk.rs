@@ -9,9 +9,31 @@ use vumara_protocol::{BatchId, SnapshotImage};
 /// Records with the ticks that pruning compares.
 pub(crate) type Records = Vec<(u64, LogRecord)>;
 
+#[derive(Clone, Copy)]
+struct RecordSummary {
+    /// The highest tick of a set or of statements.
+    tick: Option<u64>,
+    is_history_lost: bool,
+}
+
+impl RecordSummary {
+    fn new(record: &LogRecord) -> Self {
+        Self {
+            tick: match record {
+                LogRecord::Set(set) => Some(set.tick),
+                LogRecord::Statements(statements) => statements.iter().map(|it| it.tick).max(),
+                _ => None,
+            },
+            is_history_lost: matches!(record, LogRecord::Horizon(it) if it.is_history_lost),
+        }
+    }
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Disk {
     log: VecDeque<(u64, LogRecord)>,
+    /// The [`RecordSummary`] of each record of `log`, so that a scan reads few cache lines.
+    summaries: VecDeque<RecordSummary>,
     pub(crate) snapshots: BTreeMap<u64, Arc<SnapshotImage>>,
     /// The published links.
     pub(crate) chain: Option<Chain>,
@@ -23,7 +45,24 @@ pub(crate) struct Disk {
 
 impl Disk {
     pub(crate) fn append_records(&mut self, records: impl Iterator<Item = (u64, LogRecord)>) {
-        self.log.extend(records);
+        for entry in records {
+            self.summaries.push_back(RecordSummary::new(&entry.1));
+            self.log.push_back(entry);
+        }
+    }
+
+    /// Iterates over the records whose [`RecordSummary::tick`] satisfies `is_selected`.
+    pub(crate) fn select_records(
+        &self,
+        is_selected: impl Fn(Option<u64>) -> bool,
+    ) -> impl Iterator<Item = &LogRecord> {
+        let entries = self.log.iter().zip(&self.summaries);
+        entries.filter_map(move |(entry, summary)| is_selected(summary.tick).then_some(&entry.1))
+    }
+
+    /// Returns whether any record states that the vote history is lost.
+    pub(crate) fn has_lost_history(&self) -> bool {
+        self.summaries.iter().any(|it| it.is_history_lost)
     }
 
     pub(crate) fn iter_records(&self) -> impl Iterator<Item = &LogRecord> {
@@ -38,11 +77,18 @@ impl Disk {
 
     /// Deletes the leading records below `tick`. Real storage deletes whole segments, so less.
     pub(crate) fn prune_log(&mut self, tick: u64) {
-        while self.log.pop_front_if(|(other, _)| *other < tick).is_some() {}
+        while self.log.pop_front_if(|(other, _)| *other < tick).is_some() {
+            self.summaries.pop_front();
+        }
+    }
+
+    fn clear_log(&mut self) {
+        self.log.clear();
+        self.summaries.clear();
     }
 
     pub(crate) fn clear_for_upgrade(&mut self) {
-        self.log.clear();
+        self.clear_log();
         self.snapshots.clear();
     }
 
@@ -60,6 +106,7 @@ impl Disk {
 
     /// Replaces the log as the server does when it finds it missing or corrupt.
     pub(crate) fn lose_log(&mut self) {
-        self.log = [(0, LogRecord::create_history_lost())].into();
+        self.clear_log();
+        self.append_records([(0, LogRecord::create_history_lost())].into_iter());
     }
 }

@@ -5,21 +5,12 @@ use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use std::collections::BTreeMap;
 use vumara_change::{Chain, KeySchedule};
-use vumara_consensus::{BatchChain, Evidence, LogRecord, MissingHistory};
+use vumara_consensus::{BatchChain, Evidence, MissingHistory};
 use vumara_execution::{ExecutionError, Implementation, StateMachine};
 use vumara_protocol::{BatchId, MATCH_QUORUM, ReplicaId, ReplicaMask, SnapshotImage};
 
 /// One periodic check in this many tries a recovery.
 const MEAN_CHECK_COUNT: u32 = 8;
-
-/// Returns the highest tick of a set or of statements.
-fn find_tick(record: &LogRecord) -> Option<u64> {
-    match record {
-        LogRecord::Set(set) => Some(set.tick),
-        LogRecord::Statements(statements) => statements.iter().map(|it| it.tick).max(),
-        _ => None,
-    }
-}
 
 impl Simulation {
     /// Call it periodically. It has its own random numbers, so it changes no schedule.
@@ -40,13 +31,11 @@ impl Simulation {
     }
 
     fn is_disk_intact(&self, replica: ReplicaId) -> bool {
-        let is_history_lost =
-            |record: &LogRecord| matches!(record, LogRecord::Horizon(it) if it.is_history_lost);
         let disk = &self.hosts[replica.index()].disk;
         self.world.is_correct(replica)
             && !(disk.pending_upgrade.as_ref()).is_some_and(|record| record.is_history_lost)
             && !self.world.safety.find_damaged().contains(replica)
-            && !disk.iter_records().any(is_history_lost)
+            && !disk.has_lost_history()
     }
 
     fn check_recovery(&self, survivors: &[ReplicaId]) -> Result<(), String> {
@@ -83,11 +72,7 @@ impl Simulation {
             let cluster = schedule.create_ordering_cluster(None);
             let mut evidence = Evidence::new(&cluster);
             for disk in &disks {
-                evidence.add_survivor(
-                    disk.iter_records()
-                        .filter(|it| find_tick(it).is_none())
-                        .cloned(),
-                );
+                evidence.add_survivor(disk.select_records(|tick| tick.is_none()).cloned());
             }
             let records =
                 (disks.iter()).flat_map(|it| it.upgrade.iter().chain(&it.pending_upgrade));
@@ -105,8 +90,10 @@ impl Simulation {
             let mut chain = (chain.map_err(|it| it.to_string())?).ok_or("no batch is reachable")?;
             // A log holds thousands of ticks, and only those after the certified batches have an effect.
             let tip_tick = Some(chain.get_tip().tick);
-            let records = disks.iter().flat_map(|disk| disk.iter_records());
-            evidence.add_survivor(records.filter(|it| find_tick(it) > tip_tick).cloned());
+            let records = disks
+                .iter()
+                .flat_map(|disk| disk.select_records(move |tick| tick > tip_tick));
+            evidence.add_survivor(records.cloned());
             let missing = (evidence.extend_chain(&mut chain, &[], survivors.len()))
                 .map_err(|it| it.to_string())?;
             // Execution is slow, and is needed only if a replica has executed a link that `schedule` lacks.
