@@ -1,5 +1,6 @@
 //! Runs many seeds in parallel, and sums their reports.
 
+use crate::report::FailureClass;
 use crate::{Check, Effect, MILLISECOND, Micros, Report, SECOND, run_seed};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -20,6 +21,8 @@ pub struct Summary {
     pub failed_seeds: Vec<u64>,
     /// Per check, the seeds in which it failed.
     pub failure_counts: BTreeMap<Check, u64>,
+    /// Per [`FailureClass`], the seeds with a failure of it.
+    class_counts: [u64; FailureClass::COUNT],
     /// The fewest ticks under faults in one seed.
     pub min_faulty_tick_count: Option<u64>,
     /// The sum of the seeds' trace hashes. A change that alters no run leaves it equal.
@@ -49,6 +52,10 @@ impl Summary {
         for violation in &report.violations {
             *self.failure_counts.entry(violation.check).or_default() += 1;
         }
+        for (class, count) in FailureClass::iter().zip(&mut self.class_counts) {
+            let mut violations = report.violations.iter();
+            *count += u64::from(violations.any(|it| it.check.get_failure_class() == class));
+        }
         let tick_count = report.faulty_tick_count;
         self.min_faulty_tick_count = Some(
             self.min_faulty_tick_count
@@ -72,6 +79,19 @@ impl Summary {
         for (totals, count) in self.effects.iter_mut().zip(report.effect_counts) {
             *totals = (totals.0 + u64::from(count > 0), totals.1 + count);
         }
+    }
+
+    /// Returns one line with the number of seeds, and of those that failed: in all, per class and per check.
+    pub fn format_totals(&self) -> String {
+        let (seed_count, failed_count) = (self.seed_count, self.failed_seeds.len());
+        let classes = FailureClass::iter().zip(self.class_counts);
+        let checks = self.failure_counts.iter();
+        std::iter::once(format!(
+            "seed_count={seed_count} failed_count={failed_count}"
+        ))
+        .chain(classes.map(|(class, count)| format!(" {class}_count={count}")))
+        .chain(checks.map(|(check, count)| format!(" {check}={count}")))
+        .collect()
     }
 
     /// The effects that no seed had.
@@ -116,30 +136,39 @@ impl fmt::Display for Summary {
             self.max_recovery_us,
             self.trace_hash,
         )?;
-        write!(
-            formatter,
-            "seed_count={} failed_count={}",
-            self.seed_count,
-            self.failed_seeds.len()
-        )?;
-        (self.failure_counts.iter())
-            .try_for_each(|(check, count)| write!(formatter, " {check}={count}"))
+        formatter.write_str(&self.format_totals())
     }
 }
 
-/// Runs `seeds` on `thread_count` threads, and passes each report to `handle_report` when it is ready.
+/// Iterates over the seeds of all `ranges`. Every prefix has about the same share of each range.
+pub fn interleave_seeds(ranges: Vec<Range<u64>>) -> impl Iterator<Item = u64> + Send {
+    let mut entries = Vec::from_iter(ranges.into_iter().map(|it| (it.end - it.start, it)));
+    std::iter::from_fn(move || {
+        let get_remaining_share =
+            |(count, range): &(u64, Range<u64>)| (range.end - range.start) as f64 / *count as f64;
+        (entries.iter_mut().filter(|entry| !entry.1.is_empty()))
+            .max_by(|first, second| {
+                get_remaining_share(first).total_cmp(&get_remaining_share(second))
+            })
+            .and_then(|entry| entry.1.next())
+    })
+}
+
+/// Runs `seeds` on `thread_count` threads. It passes each report to `handle_report` when it is ready,
+/// with the totals that include it.
 pub fn run_campaign(
-    seeds: Range<u64>,
+    seeds: impl Iterator<Item = u64> + Send,
     thread_count: usize,
-    handle_report: impl Fn(&Report) + Sync,
+    handle_report: impl Fn(&Report, &Summary) + Sync,
 ) -> Summary {
     let state = Mutex::new((seeds, Summary::default()));
     let lock_state = || state.lock().expect("no holder of the lock panics");
     let take_seed = || lock_state().0.next();
     let run_seeds = || {
         while let Some(report) = take_seed().map(run_seed) {
-            handle_report(&report);
-            lock_state().1.add_report(&report);
+            let summary = &mut lock_state().1;
+            summary.add_report(&report);
+            handle_report(&report, summary);
         }
     };
     std::thread::scope(|scope| {

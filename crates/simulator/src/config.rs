@@ -1,6 +1,6 @@
 //! What is fixed for one simulation.
 
-use crate::{MILLISECOND, Micros, Random, Topology};
+use crate::{MILLISECOND, Micros, Random, SwitchConfig, Topology};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use vumara_consensus::Settings;
@@ -46,6 +46,8 @@ pub struct Config {
     pub spare_block_count: u32,
     /// Makes them resend after this long and ignore receipts, like the gateways of earlier releases.
     pub load_resend_timeout_us: Option<Micros>,
+    /// Gives the blocks at positions 2, 3 and 6 switches.
+    pub switches: Option<SwitchConfig>,
 }
 
 impl Default for Config {
@@ -72,6 +74,7 @@ impl Default for Config {
             snapshot_us: 5 * MILLISECOND,
             spare_block_count: 0,
             load_resend_timeout_us: None,
+            switches: None,
         }
     }
 }
@@ -117,6 +120,7 @@ impl Config {
                 0
             },
             load_resend_timeout_us: None,
+            switches: None,
             faulty: (ReplicaId::all().sample(random, faulty_count).into_iter()).collect(),
         }
     }

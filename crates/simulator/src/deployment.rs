@@ -1,12 +1,15 @@
 //! What `vumara init` would create: keys, the track and the genesis snapshot.
 
 use crate::host::processor::{SIGNING_NS, VERIFICATION_NS};
-use crate::railway::{DISPATCHER_COUNT, LINE_BLOCK_COUNT, REPORT_INTERVAL_MS, TRAIN_COUNT};
+use crate::railway::{
+    DISPATCHER_COUNT, LINE_BLOCK_COUNT, REPORT_INTERVAL_MS, SWITCH_POSITIONS, TRAIN_COUNT,
+};
+use crate::switches::{create_line, iter_switch_blocks};
 use crate::{Config, Random};
 use rand::RngExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use vumara_authority::{Configuration, Layout, Parameters};
+use vumara_authority::{Configuration, Controllers, DispatcherId, Layout, Parameters};
 use vumara_execution::{ServedStatements, create_genesis};
 use vumara_history::Header;
 use vumara_protocol::{
@@ -95,12 +98,19 @@ pub(crate) struct Deployment {
 
 impl Deployment {
     pub(crate) fn new(config: &Config, random: &mut Random) -> Self {
-        let layout = Layout::straight_line(LINE_BLOCK_COUNT + config.spare_block_count);
+        let switch_blocks = config.switches.map_or(&[][..], |_| &SWITCH_POSITIONS);
+        let layout = create_line(LINE_BLOCK_COUNT + config.spare_block_count, switch_blocks);
         Self::with_layout(config, Arc::new(layout), random)
     }
 
     pub(crate) fn with_layout(config: &Config, layout: Arc<Layout>, random: &mut Random) -> Self {
         let block_count = layout.block_count();
+        let controls_switches = config.switches.is_some_and(|it| it.is_controlled);
+        let controlled_blocks = iter_switch_blocks(&layout).filter(|_| controls_switches);
+        let controllers: Controllers = ((DISPATCHER_COUNT..).map(DispatcherId))
+            .zip(controlled_blocks)
+            .collect();
+        let dispatcher_count = DISPATCHER_COUNT + controllers.len() as u32;
         let configuration = Configuration {
             layout,
             parameters: Parameters {
@@ -114,10 +124,10 @@ impl Deployment {
                 ..Parameters::default()
             },
             train_count: TRAIN_COUNT,
-            dispatcher_count: DISPATCHER_COUNT,
+            dispatcher_count,
             guest_dispatchers: Vec::new(),
-            controls_switches: false,
-            controllers: Default::default(),
+            controls_switches,
+            controllers,
         };
         let genesis = Arc::new(create_genesis(&configuration));
         let cost_ns = Arc::<AtomicU64>::default();
@@ -138,7 +148,7 @@ impl Deployment {
                 roster: DeviceRoster {
                     sensor_count: block_count,
                     train_count: TRAIN_COUNT,
-                    dispatcher_count: DISPATCHER_COUNT,
+                    dispatcher_count,
                     ..DeviceRoster::EMPTY
                 },
                 genesis: genesis.checkpoint,
@@ -213,8 +223,8 @@ impl Deployment {
 
     pub(crate) fn create_history_header(&self) -> Header {
         Header {
-            controllers: Vec::new(),
-            first_controlled_height: None,
+            controllers: self.configuration.controllers.iter().collect(),
+            first_controlled_height: self.configuration.controls_switches.then_some(0),
             cluster_id: self.cluster.id,
             epoch: self.cluster.epoch,
             // The checker is given the cluster's verifier instead.

@@ -25,6 +25,17 @@ pub(crate) struct RandomDispatcher {
 }
 
 impl RandomDispatcher {
+    /// Iterates over the commands that remove every restriction and yield order that it can have left.
+    pub(crate) fn iter_undoing_commands() -> impl Iterator<Item = Command> {
+        let lift = |id| Command::Lift {
+            id: RestrictionId(id),
+        };
+        let withdraw = |train| Command::WithdrawYield {
+            train: TrainId(train),
+        };
+        ((0..RESTRICTION_ID_COUNT).map(lift)).chain((0..TRAIN_COUNT).map(withdraw))
+    }
+
     pub(crate) fn draw_command(&mut self, random: &mut Random) -> Command {
         if let Some(train) = self.yielding_train.take() {
             return Command::WithdrawYield { train };

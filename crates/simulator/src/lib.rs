@@ -36,6 +36,18 @@
 //!   and the conversion. Liars forge, withhold or selectively send votes and certificates. All
 //!   releases run the same code, and different ones have no link.
 //! - **4,000,000,000:** A network in place of the one cluster
+//! - **5,000,000,000:** The 4 ranges repeat with switches, so 6,000,000,000 also has changes,
+//!   8,000,000,000 upgrades, and 9,000,000,000 networks.
+//!
+//! # Switches
+//!
+//! Three blocks of the line, or 2 of each area, have 3 legs and 2 switches, and trains take random
+//! legs. A movement takes from 5 ms to 2.3 s. In two thirds of the seeds, switches jam and lose their
+//! detection, controllers restart or take a command late, and vehicles without permission stand on
+//! switches. In two thirds, dispatchers move switches, and staff clamp them. In a third of the seeds
+//! with changes or upgrades, an interlocking sets the switches until a change turns control on.
+//! The checks compare each client's permission with the physical switches. At the end, each train
+//! must be permitted all track up to its neighbour.
 //!
 //! # Networks
 //!
@@ -71,20 +83,22 @@ mod schedule;
 mod script;
 mod search;
 mod simulation;
+mod switches;
 mod topology;
 mod world;
 
-pub use campaign::{Summary, run_campaign};
+pub use campaign::{Summary, interleave_seeds, run_campaign};
 pub use config::Config;
 pub use fault::{Behaviour, Damage, Fault, FaultId, Healing, LinkSet, MessageKind, Stop};
 pub use network::Delivery;
 pub use report::{Check, Effect, Report, Violation, Waits};
 pub use schedule::{
-    FIRST_AREA_SEED, FIRST_CHANGE_SEED, FIRST_UPGRADE_SEED, MIN_FAULTY_TICK_COUNT, run_seed,
-    run_seed_variant,
+    FIRST_AREA_SEED, FIRST_CHANGE_SEED, FIRST_SWITCH_SEED, FIRST_UPGRADE_SEED,
+    MIN_FAULTY_TICK_COUNT, run_seed, run_seed_variant,
 };
 pub use search::{Attack, Outcome, Profile, climb_strategies};
 pub use simulation::Simulation;
+pub use switches::SwitchConfig;
 pub use topology::Topology;
 pub use vumara_consensus::Micros;
 

@@ -2,19 +2,23 @@
 //! one reply shows that the step is done.
 
 use crate::deployment::Deployment;
+use crate::railway::DISPATCHER_COUNT;
+use crate::switches::iter_switch_blocks;
 use crate::world::{HOST_COUNT, HostId, World};
 use crate::{Effect, Micros, SECOND, Simulation};
 use rand::RngExt;
 use std::sync::Arc;
 use vumara_authority::{
-    BlockId, Command, CommandRefusal, CommandReply, Encoding, Layout, Restriction, RestrictionId,
+    BlockId, Command, CommandRefusal, CommandReply, Controllers, Encoding, Layout, Restriction,
+    RestrictionId,
 };
 use vumara_change::{
-    Amendment, Chain, Change, ClusterCommand, ClusterReply, ReplicaChange, UpgradeChange,
+    AddedRoles, Amendment, Chain, Change, ClusterCommand, ClusterReply, ReplicaChange,
+    UpgradeChange,
 };
 use vumara_client::{Client, DispatcherHandle, Ticket};
 use vumara_execution::STATE_VERSIONS;
-use vumara_layout::{BlockDefinition, LayoutChange, Succession};
+use vumara_layout::{BlockDefinition, BlockLabels, LayoutChange, Succession};
 use vumara_protocol::{
     AGREEMENT_QUORUM, AnswerCertificate, DeviceClass, Digest, Identity, PublicKey, REPLICA_COUNT,
     Release, ReplicaId, ReplicaMask, ScheduledUpgrade, TrialStatement,
@@ -45,6 +49,8 @@ pub(crate) struct Operator {
     pub(crate) changes: Vec<Change>,
     /// After the last change.
     pub(crate) layout: Arc<Layout>,
+    /// After the last change.
+    pub(crate) controllers: Controllers,
     /// The longest chain that a reliable replica has executed.
     pub(crate) chain: Chain,
     /// The replica whose new key is prepared and not yet installed.
@@ -67,6 +73,7 @@ impl Operator {
             step: Step::None,
             changes: Vec::new(),
             layout: deployment.configuration.layout.clone(),
+            controllers: deployment.configuration.controllers.clone(),
             chain: Chain::new(deployment.cluster.clone()),
             replacing: ReplicaMask::default(),
             key_numbers: [0; REPLICA_COUNT],
@@ -91,6 +98,12 @@ impl Operator {
     pub(crate) fn is_retired(&self, class: DeviceClass) -> bool {
         let mut executed = self.changes.iter().take(self.chain.number() as usize);
         matches!(class, DeviceClass::Sensor(block) if executed.any(|change| change.layout.retired_blocks.contains(&BlockId(block))))
+    }
+
+    /// Returns whether an executed change has turned the control of switches on.
+    pub(crate) fn has_started_control(&self) -> bool {
+        let mut executed = self.changes.iter().take(self.chain.number() as usize);
+        executed.any(|change| change.roles.starts_switch_control)
     }
 
     pub(crate) fn get_step(&self) -> ChangeStep {
@@ -171,12 +184,21 @@ impl World {
         layout: LayoutChange,
         replica: Option<ReplicaChange>,
         upgrade: Option<UpgradeChange>,
+        roles: AddedRoles,
     ) {
         let (operator, deployment) = (&mut self.operator, &self.deployment);
         let next = operator.layout.apply_changes([&layout]);
         operator.layout = Arc::new(next.expect("the difference is valid"));
         let number = operator.changes.len() as u32 + 1;
-        let [_, train_count, dispatcher_count] = deployment.cluster.roster.counts();
+        let [_, train_count, _] = deployment.cluster.roster.counts();
+        let dispatcher_count =
+            DISPATCHER_COUNT + operator.controllers.len() as u32 + roles.count_devices();
+        let added_controllers = roles.iter_controllers(dispatcher_count);
+        operator.controllers = operator
+            .controllers
+            .iter()
+            .chain(added_controllers)
+            .collect();
         let upgrade_count = operator
             .changes
             .iter()
@@ -203,7 +225,7 @@ impl World {
         operator.changes.push(Change {
             amendment,
             layout,
-            roles: Default::default(),
+            roles,
             upgrade,
         });
     }
@@ -249,17 +271,40 @@ impl Simulation {
                 name: format!("added-{}", layout.block_count()),
                 length_m: 400,
                 links: layout.block_links(block).collect(),
-                labels: Default::default(),
+                labels: BlockLabels {
+                    details: layout.block_details(block),
+                    ..BlockLabels::default()
+                },
             }],
             ..LayoutChange::default()
         };
-        self.world.start_change(change, None, None);
+        let controller = self.world.operator.controllers.find_controller(block);
+        let roles = AddedRoles {
+            controller_blocks: Vec::from_iter(controller.map(|_| BlockId(layout.block_count()))),
+            ..AddedRoles::default()
+        };
+        self.world.start_change(change, None, None, roles);
+    }
+
+    /// Starts to add the missing switch controllers and a train. If `starts_control`, the change also turns control on.
+    pub fn start_control_change(&mut self, starts_control: bool) {
+        assert!(!self.is_changing(), "a change is unfinished");
+        let operator = &self.world.operator;
+        let roles = AddedRoles {
+            guest_count: 0,
+            controller_blocks: iter_switch_blocks(&operator.layout)
+                .filter(|block| operator.controllers.find_controller(*block).is_none())
+                .collect(),
+            starts_switch_control: starts_control,
+        };
+        (self.world).start_change(LayoutChange::default(), None, None, roles);
     }
 
     /// Starts to add a train.
     pub fn start_roster_change(&mut self) {
         assert!(!self.is_changing(), "a change is unfinished");
-        self.world.start_change(LayoutChange::default(), None, None);
+        self.world
+            .start_change(LayoutChange::default(), None, None, AddedRoles::default());
     }
 
     /// Starts an upgrade, whose program has passed its trial on 5 replicas.
@@ -284,7 +329,12 @@ impl Simulation {
             trial_signatures: ReplicaId::all().take(AGREEMENT_QUORUM).map(sign).collect(),
             release: statement.release,
         };
-        (self.world).start_change(LayoutChange::default(), None, Some(upgrade));
+        (self.world).start_change(
+            LayoutChange::default(),
+            None,
+            Some(upgrade),
+            AddedRoles::default(),
+        );
     }
 
     /// Returns the outgoing release's last tick, if the last change is a confirmed upgrade.
@@ -311,8 +361,12 @@ impl Simulation {
         };
         self.world.operator.replacing = ReplicaMask::of(replica);
         self.world.update_connectivity();
-        self.world
-            .start_change(LayoutChange::default(), Some(change), None);
+        self.world.start_change(
+            LayoutChange::default(),
+            Some(change),
+            None,
+            AddedRoles::default(),
+        );
         self.world.deployment.get_identity(replica)
     }
 

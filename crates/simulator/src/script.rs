@@ -1,6 +1,7 @@
 //! A workload that a test directs call by call, in place of the random one. Its trains stand still.
 
 use crate::Simulation;
+use crate::dispatchers::RandomDispatcher;
 use crate::railway::TRAIN_COUNT;
 use std::collections::VecDeque;
 use vumara_authority::Command;
@@ -11,7 +12,17 @@ pub(crate) struct Script {
     /// By train, the last position that it asks for. Without one it asks only for its own.
     pub(crate) destinations: [Option<u32>; TRAIN_COUNT as usize],
     /// What the first dispatcher has yet to send.
-    pub(crate) commands: VecDeque<Command>,
+    commands: VecDeque<Command>,
+    /// Whether it repeats them for ever.
+    is_cyclic: bool,
+}
+
+impl Script {
+    pub(crate) fn take_command(&mut self) -> Option<Command> {
+        let command = self.commands.pop_front()?;
+        (self.commands).extend(self.is_cyclic.then(|| command.clone()));
+        Some(command)
+    }
 }
 
 impl Simulation {
@@ -20,6 +31,16 @@ impl Simulation {
     pub fn with_script(mut self) -> Self {
         self.fleet.script = Some(Script::default());
         self
+    }
+
+    /// Replaces the random workload of a running simulation, and undoes the random dispatcher's commands.
+    pub(crate) fn begin_script(&mut self) {
+        self.fleet.script = Some(Script {
+            commands: RandomDispatcher::iter_undoing_commands().collect(),
+            // Rule 24 can refuse a lift without a serial for a few seconds.
+            is_cyclic: true,
+            ..Script::default()
+        });
     }
 
     fn get_script(&mut self) -> &mut Script {
@@ -32,6 +53,11 @@ impl Simulation {
         (self.fleet).wake_device(DeviceClass::Train(train), self.world.now);
     }
 
+    /// Has `train` ask for the leg with index `leg`, of 3, at `position`, which must have switches.
+    pub fn select_leg(&mut self, train: u32, position: u32, leg: u8) {
+        self.fleet.railway.legs[train as usize][position as usize] = leg;
+    }
+
     /// Has the first dispatcher send `command` as soon as its previous one is answered.
     pub fn send_command(&mut self, command: Command) {
         self.get_script().commands.push_back(command);
@@ -41,6 +67,7 @@ impl Simulation {
     /// Puts something other than a train on `position`, or clears it. The sensor reports at once.
     pub fn set_obstacle(&mut self, position: Option<u32>) {
         let previous = std::mem::replace(&mut self.fleet.railway.obstacle, position);
+        self.fleet.switches.set_obstacle(self.world.now, position);
         for position in previous.into_iter().chain(position) {
             self.fleet.wake_sensor(position, self.world.now);
         }

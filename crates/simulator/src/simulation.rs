@@ -253,7 +253,7 @@ impl Simulation {
             Some(_) => self.world.run_load(),
         }
         if self.world.operator.chain.number() != configuration_number {
-            self.fleet.end_retired_waits(&mut self.world);
+            self.fleet.handle_change(&mut self.world);
         }
         true
     }
@@ -262,6 +262,7 @@ impl Simulation {
         self.install_key();
         self.run_configuration_threads(CHECK_INTERVAL_US);
         self.run_upgrade_threads();
+        self.run_switches();
         let world = &mut self.world;
         self.next_check_at = world.now + CHECK_INTERVAL_US;
         for host in &self.hosts {

@@ -1,8 +1,8 @@
 //! The fixed quick subset of the seeds.
 
 use vumara_simulator::{
-    Effect, FIRST_AREA_SEED, FIRST_CHANGE_SEED, FIRST_UPGRADE_SEED, MIN_FAULTY_TICK_COUNT,
-    run_campaign, run_seed,
+    Effect, FIRST_AREA_SEED, FIRST_CHANGE_SEED, FIRST_SWITCH_SEED, FIRST_UPGRADE_SEED,
+    MIN_FAULTY_TICK_COUNT, interleave_seeds, run_campaign, run_seed,
 };
 
 const CHANGE_EFFECTS: [Effect; 4] = [
@@ -29,9 +29,44 @@ const AREA_EFFECTS: [Effect; 6] = [
     Effect::MovementInEndedEpoch,
 ];
 
+const SWITCH_EFFECTS: [Effect; 8] = [
+    Effect::SwitchMovement,
+    Effect::JammedSwitch,
+    Effect::LostDetection,
+    Effect::ManualMovement,
+    Effect::ControllerRestart,
+    Effect::MovementOverSwitch,
+    Effect::MovementOverClamp,
+    Effect::ControlStart,
+];
+
+#[test]
+fn interleaved_ranges_advance_together() {
+    let seeds = Vec::from_iter(interleave_seeds(vec![0..4, 7..7, 10..12]));
+    assert_eq!(seeds, [10, 0, 1, 11, 2, 3]);
+}
+
+#[test]
+fn quick_subset_with_switches_passes() {
+    let ranges = [
+        (0, 10),
+        (FIRST_CHANGE_SEED, 3),
+        (FIRST_UPGRADE_SEED, 1),
+        (FIRST_AREA_SEED, 2),
+    ]
+    .map(|(offset, count)| FIRST_SWITCH_SEED + offset..FIRST_SWITCH_SEED + offset + count);
+    let summary = run_campaign(interleave_seeds(ranges.into()), 2, |_, _| {});
+    assert_eq!(summary.failed_seeds, [0u64; 0]);
+    let uncovered = summary.list_uncovered_effects();
+    assert!(
+        !SWITCH_EFFECTS.iter().any(|it| uncovered.contains(it)),
+        "uncovered={uncovered:?}"
+    );
+}
+
 #[test]
 fn quick_subset_with_areas_passes() {
-    let summary = run_campaign(FIRST_AREA_SEED..FIRST_AREA_SEED + 6, 2, |_| {});
+    let summary = run_campaign(FIRST_AREA_SEED..FIRST_AREA_SEED + 6, 2, |_, _| {});
     assert_eq!(summary.failed_seeds, [0u64; 0]);
     let uncovered = summary.list_uncovered_effects();
     assert!(!AREA_EFFECTS.iter().any(|it| uncovered.contains(it)));
@@ -39,7 +74,7 @@ fn quick_subset_with_areas_passes() {
 
 #[test]
 fn quick_subset_with_upgrades_passes() {
-    let summary = run_campaign(FIRST_UPGRADE_SEED..FIRST_UPGRADE_SEED + 4, 2, |_| {});
+    let summary = run_campaign(FIRST_UPGRADE_SEED..FIRST_UPGRADE_SEED + 4, 2, |_, _| {});
     assert_eq!(summary.failed_seeds, [0u64; 0]);
     let uncovered = summary.list_uncovered_effects();
     assert!(!UPGRADE_EFFECTS[..3].iter().any(|it| uncovered.contains(it)));
@@ -47,7 +82,7 @@ fn quick_subset_with_upgrades_passes() {
 
 #[test]
 fn quick_subset_with_changes_passes() {
-    let summary = run_campaign(FIRST_CHANGE_SEED..FIRST_CHANGE_SEED + 10, 2, |_| {});
+    let summary = run_campaign(FIRST_CHANGE_SEED..FIRST_CHANGE_SEED + 10, 2, |_, _| {});
     assert_eq!(summary.failed_seeds, [0u64; 0]);
     let uncovered = summary.list_uncovered_effects();
     assert!(!CHANGE_EFFECTS[..3].iter().any(|it| uncovered.contains(it)));
@@ -55,20 +90,26 @@ fn quick_subset_with_changes_passes() {
 
 #[test]
 fn quick_subset_passes_and_covers_every_other_effect() {
-    let summary = run_campaign(0..200, 4, |report| {
+    let summary = run_campaign(0..200, 4, |report, _| {
         for violation in &report.violations {
             eprintln!("seed={}: {violation}", report.seed);
         }
     });
     assert_eq!(summary.failed_seeds, [0u64; 0]);
-    let expected = [&CHANGE_EFFECTS[..], &UPGRADE_EFFECTS, &AREA_EFFECTS].concat();
+    let expected = [
+        &CHANGE_EFFECTS[..],
+        &UPGRADE_EFFECTS,
+        &AREA_EFFECTS,
+        &SWITCH_EFFECTS,
+    ]
+    .concat();
     assert_eq!(summary.list_uncovered_effects(), expected);
     assert!(summary.min_faulty_tick_count >= Some(MIN_FAULTY_TICK_COUNT));
 }
 
 #[test]
 fn equal_seeds_give_equal_traces() {
-    for seed in (0..8).chain([FIRST_AREA_SEED + 1]) {
+    for seed in (0..8).chain([FIRST_AREA_SEED + 1, FIRST_SWITCH_SEED]) {
         assert_eq!(run_seed(seed), run_seed(seed), "seed={seed}");
     }
     assert_ne!(run_seed(0).trace_hash, run_seed(1).trace_hash);

@@ -2,7 +2,7 @@
 
 use crate::deployment::Deployment;
 use crate::schedule::Scheduler;
-use crate::{Config, Fault, MILLISECOND, Micros, Random, Simulation, Stop};
+use crate::{Config, Fault, MILLISECOND, Micros, Random, Simulation, Stop, SwitchConfig};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use std::net::SocketAddr;
@@ -76,8 +76,16 @@ impl Epoch {
 }
 
 impl Area {
-    pub(super) fn start(cluster_id: [u8; 16], layout: Arc<Layout>, random: &mut Random) -> Self {
-        let config = draw_config(random);
+    pub(super) fn start(
+        cluster_id: [u8; 16],
+        layout: Arc<Layout>,
+        switches: Option<SwitchConfig>,
+        random: &mut Random,
+    ) -> Self {
+        let config = Config {
+            switches,
+            ..draw_config(random)
+        };
         let mut deployment = Deployment::with_layout(&config, layout, random);
         let recovery_keys = std::array::from_fn(|_| SigningKey::from_seed(random.random()));
         let cluster = Arc::make_mut(&mut deployment.cluster);
@@ -181,8 +189,10 @@ fn create_cluster_file(
         epoch,
         layout_digest: Digest(deployment.configuration.layout.digest()),
         rules_digest: Digest::default(),
-        controls_switches: false,
-        controller_blocks: Vec::new(),
+        controls_switches: deployment.configuration.controls_switches,
+        controller_blocks: (deployment.configuration.controllers.iter())
+            .map(|it| it.1)
+            .collect(),
         guest_dispatchers: Vec::new(),
         moved_replicas: Vec::new(),
         recovery_keys: old.recovery_keys,

@@ -1,27 +1,37 @@
 //! One track through all areas. A position counts blocks from the first area's beginning.
 
+use crate::switches::{create_line, get_leg_segment};
 use std::sync::Arc;
-use vumara_layout::{
-    Area, AreaId, Border, Layout, LayoutChange, Network, NetworkSegment, SegmentId,
-};
+use vumara_layout::{Area, AreaId, BlockId, Border, LayoutChange, Network, NetworkSegment};
 
 pub(super) const AREA_BLOCK_COUNT: u32 = 4;
+/// The blocks of each area that can have switches. The second adjoins a border.
+pub(super) const SWITCH_BLOCKS: [u32; 2] = [1, 3];
 
 pub(super) fn get_area(position: u32) -> AreaId {
     AreaId(position / AREA_BLOCK_COUNT)
 }
 
-pub(super) fn get_segment(position: u32, is_upward: bool) -> NetworkSegment {
-    let segment = SegmentId(2 * (position % AREA_BLOCK_COUNT) + u32::from(!is_upward));
-    (get_area(position), segment).into()
+pub(super) fn get_segment(
+    network: &Network,
+    position: u32,
+    leg: u8,
+    is_upward: bool,
+) -> NetworkSegment {
+    let (area, block) = (get_area(position), BlockId(position % AREA_BLOCK_COUNT));
+    (
+        area,
+        get_leg_segment(network.area_layout(area), block, leg, is_upward),
+    )
+        .into()
 }
 
-pub(super) fn get_position(area: AreaId, segment: SegmentId) -> u32 {
-    area.0 * AREA_BLOCK_COUNT + segment.0 / 2
+pub(super) fn get_position(network: &Network, it: NetworkSegment) -> u32 {
+    it.area.0 * AREA_BLOCK_COUNT + network.area_layout(it.area).segment_block(it.segment).0
 }
 
 /// Returns the areas with `cluster_ids`, in their order along the track.
-pub(super) fn create_network(cluster_ids: &[[u8; 16]]) -> Network {
+pub(super) fn create_network(cluster_ids: &[[u8; 16]], switch_blocks: &[u32]) -> Network {
     let create_area = |index: usize| {
         let neighbours = [(0, index.wrapping_sub(1)), (AREA_BLOCK_COUNT, index + 1)];
         let borders = neighbours.into_iter().filter_map(|(boundary, other)| {
@@ -33,7 +43,7 @@ pub(super) fn create_network(cluster_ids: &[[u8; 16]]) -> Network {
             borders: borders.collect(),
             ..LayoutChange::default()
         };
-        let layout = Layout::straight_line(AREA_BLOCK_COUNT).apply_changes([&change]);
+        let layout = create_line(AREA_BLOCK_COUNT, switch_blocks).apply_changes([&change]);
         Area {
             name: format!("area-{index}"),
             cluster_id: cluster_ids[index],

@@ -6,20 +6,22 @@ mod line;
 mod oracle;
 mod process;
 mod schedule;
+mod switches;
 mod train;
 
 use crate::device_network::Segment;
 use crate::railway::{REPORT_INTERVAL_MS, TRAIN_COUNT};
-use crate::{Check, Effect, MILLISECOND, Micros, Random, Report};
+use crate::switches::{Controller, Switches, TaskId};
+use crate::{Check, Effect, MILLISECOND, Micros, Random, Report, SwitchConfig};
 use area::Area;
-use line::{AREA_BLOCK_COUNT, create_network, get_area};
+use line::{AREA_BLOCK_COUNT, SWITCH_BLOCKS, create_network, get_area};
 use oracle::TrainStop;
 use process::{DeviceProcess, StoredFiles, derive_keys};
 use rand::RngExt;
 pub(crate) use schedule::run_schedule;
 use train::Train;
 use vumara_authority::{Command, CommandRefusal, CommandReply, Encoding, SensorState};
-use vumara_client::{DispatcherHandle, Endpoint, Event, SensorHandle};
+use vumara_client::{DeviceHandle, DispatcherHandle, Endpoint, Event, SensorHandle, Ticket};
 use vumara_layout::{AreaId, Network};
 use vumara_protocol::{DeviceClass, ReplicaMask};
 
@@ -40,6 +42,8 @@ struct Sensor {
 struct Console {
     handles: [DispatcherHandle; 2],
     command: Option<Command>,
+    /// The unanswered commands that are for the staff's tasks.
+    work_tickets: Vec<(DispatcherHandle, Ticket, TaskId)>,
 }
 
 struct Railway {
@@ -53,6 +57,8 @@ struct Railway {
     sensors: Vec<Sensor>,
     /// By area.
     consoles: Vec<Console>,
+    switches: Switches,
+    controllers: Vec<Controller>,
     stop: Option<TrainStop>,
     report: Report,
 }
@@ -62,11 +68,17 @@ fn get_gateway_index(position: u32) -> usize {
 }
 
 impl Railway {
-    fn start(seed: u64, area_count: u32, mut random: Random) -> Self {
+    fn start(
+        seed: u64,
+        area_count: u32,
+        switches: Option<SwitchConfig>,
+        mut random: Random,
+    ) -> Self {
         let cluster_ids: Vec<_> = (0..area_count).map(|_| random.random()).collect();
-        let network = create_network(&cluster_ids);
+        let switch_blocks = switches.map_or(&[][..], |_| &SWITCH_BLOCKS);
+        let network = create_network(&cluster_ids, switch_blocks);
         let areas: Vec<_> = (network.areas().iter())
-            .map(|it| Area::start(it.cluster_id, it.layout.clone(), &mut random))
+            .map(|it| Area::start(it.cluster_id, it.layout.clone(), switches, &mut random))
             .collect();
         let mut processes: Vec<_> = (0..=CONSOLE_INDEX)
             .map(|_| DeviceProcess::start(0, &network, &areas, StoredFiles::default(), &mut random))
@@ -99,14 +111,20 @@ impl Railway {
             consoles.push(Console {
                 handles: [0, 1].map(add_dispatcher),
                 command: None,
+                work_tickets: Vec::new(),
             });
         }
         let trains = (0..TRAIN_COUNT).map(|index| {
             Train::open_sessions(index, 0, &mut processes[index as usize], &areas);
             Train::new((2 * index + 1) * area_count * AREA_BLOCK_COUNT / (2 * TRAIN_COUNT))
         });
-        Self {
+        let switch_positions = (0..area_count * AREA_BLOCK_COUNT)
+            .filter(|position| switch_blocks.contains(&(position % AREA_BLOCK_COUNT)));
+        let parameters = areas[0].epochs[0].get_deployment().configuration.parameters;
+        let mut railway = Self {
             now: 0,
+            switches: Switches::new(seed, switches, parameters, switch_positions),
+            controllers: Vec::new(),
             trains: trains.collect(),
             random,
             network,
@@ -116,7 +134,9 @@ impl Railway {
             consoles,
             stop: None,
             report: Report::new(seed),
-        }
+        };
+        railway.add_controllers();
+        railway
     }
 
     /// The train's process forgets everything but its files.
@@ -168,6 +188,7 @@ impl Railway {
         (0..self.trains.len()).for_each(|index| self.run_train(index));
         self.run_sensors();
         self.run_consoles();
+        self.run_switches();
         for (index, is_due) in is_due.into_iter().enumerate() {
             let client = &mut self.processes[index].client;
             if is_due || client.next_deadline().is_some_and(|time| time <= self.now) {
@@ -177,6 +198,7 @@ impl Railway {
             self.processes[index].perform_actions(self.now, &mut self.areas);
         }
         self.check_permissions();
+        self.check_switches();
     }
 
     /// Returns the segments that arrive at devices during the step.
@@ -215,6 +237,7 @@ impl Railway {
                 let is_ended =
                     self.areas[area.index()].is_recovered() && process.get_epoch(area) == 0;
                 self.report.count_effects(Effect::TrainMovement, 1);
+                (self.switches).count_entry(self.now, front, &mut self.report);
                 (self.report)
                     .count_effects(Effect::BorderCrossing, (get_area(rear) != area).into());
                 (self.report).count_effects(Effect::MovementInEndedEpoch, is_ended.into());
@@ -224,6 +247,7 @@ impl Railway {
             self.now,
             process,
             self.sensors.len() as u32,
+            &mut self.switches,
             &mut self.random,
         );
     }
@@ -270,6 +294,7 @@ impl Railway {
     fn handle_events(&mut self, index: usize) {
         while let Some(event) = self.processes[index].client.poll_event() {
             let area = event.area;
+            self.handle_controller_event(index, area, &event.event);
             match event.event {
                 Event::Sent { .. } => self.report.input_count += 1,
                 Event::Recovered { epoch } => self.handle_adoption(index, area, epoch),
@@ -282,10 +307,25 @@ impl Railway {
                         }
                     }
                 }
-                Event::Answered { certificate, .. } if index == CONSOLE_INDEX => {
+                Event::Answered {
+                    device,
+                    ticket,
+                    certificate,
+                    ..
+                } if index == CONSOLE_INDEX => {
                     let reply = CommandReply::decode(&certificate.answer.decision);
                     tracing::debug!(time_us = self.now, ?area, ?reply);
-                    self.consoles[area.index()].handle_reply(reply.ok());
+                    let console = &mut self.consoles[area.index()];
+                    match (console.take_task(device, ticket), reply) {
+                        (None, reply) => console.handle_reply(reply.ok()),
+                        (Some(task_id), Ok(reply)) => (self.switches).apply_work_reply(
+                            self.now,
+                            task_id,
+                            &reply,
+                            &mut self.report,
+                        ),
+                        (Some(_), Err(_)) => {}
+                    }
                 }
                 Event::Answered { .. } if event.train.is_some() => {
                     let reply = self.processes[index]
@@ -341,6 +381,13 @@ impl Railway {
 }
 
 impl Console {
+    /// Returns the staff's task that the command of `device` with `ticket` was for, if any.
+    fn take_task(&mut self, device: DeviceHandle, ticket: Ticket) -> Option<TaskId> {
+        let index = (self.work_tickets.iter())
+            .position(|it| (DeviceHandle::Dispatcher(it.0), it.1) == (device, ticket))?;
+        Some(self.work_tickets.swap_remove(index).2)
+    }
+
     fn handle_reply(&mut self, reply: Option<CommandReply>) {
         use CommandReply::{Applied, Imposed, Refused};
         if let (Some(Command::Impose { .. }), Some(Imposed(_)))

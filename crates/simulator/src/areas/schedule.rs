@@ -4,7 +4,9 @@ use super::line::get_area;
 use super::oracle::TrainStop;
 use super::train::Intention;
 use super::{CONSOLE_INDEX, FIRST_GATEWAY_INDEX, Railway};
-use crate::{Check, Effect, Fault, MILLISECOND, Micros, Random, Report, SECOND, Stop};
+use crate::{
+    Check, Effect, Fault, MILLISECOND, Micros, Random, Report, SECOND, Stop, SwitchConfig,
+};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use vumara_authority::{Command, Restriction, RestrictionId, TrainId};
@@ -18,11 +20,15 @@ const RECOVERY_STOP_ID: RestrictionId = RestrictionId(u32::MAX);
 const SETTLING_TIMEOUT_US: Micros = 20 * SECOND;
 /// A release, the sensor's report and an attempt, each after a period of the application.
 const HANDOVER_TIMEOUT_US: Micros = 6 * SECOND;
+/// A dead area's last permissions lapse within this time.
+const LAPSE_US: Micros = 2 * SECOND;
+/// Rule 23: `removal_wait_ms`, the lead of logical time, `max_batch_step_ms`, and the step that exceeds them.
+const WITHHOLDING_US: Micros = (3 + 2 + 1 + 1) * SECOND;
 
-pub(crate) fn run_schedule(seed: u64, variant: u64) -> Report {
+pub(crate) fn run_schedule(seed: u64, variant: u64, switches: Option<SwitchConfig>) -> Report {
     let mut random = Random::seed_from_u64(seed);
     random.set_stream(variant);
-    let mut railway = Railway::start(seed, random.random_range(2..=3), random);
+    let mut railway = Railway::start(seed, random.random_range(2..=3), switches, random);
     railway.run_for(2 * SECOND);
     railway.run_faults(4 * SECOND);
     match seed % 4 {
@@ -80,7 +86,7 @@ impl Railway {
         }
     }
 
-    fn wait_until(&mut self, event: &str, condition: impl Fn(&Self) -> bool) {
+    pub(super) fn wait_until(&mut self, event: &str, condition: impl Fn(&Self) -> bool) {
         if !self.run_until(SETTLING_TIMEOUT_US, condition) && self.report.violations.is_empty() {
             let message = format!("timeout_us={SETTLING_TIMEOUT_US} has passed before {event}");
             self.report
@@ -146,6 +152,7 @@ impl Railway {
             return false;
         }
         self.report.count_effects(Effect::Recovery, 1);
+        self.switches.keep_clamps(true);
         for index in (0..CONSOLE_INDEX).filter(|index| is_outdated(*index)) {
             self.processes[index].outdated_areas.insert(area);
         }
@@ -237,21 +244,27 @@ impl Railway {
         self.wait_until("the trains stand", |it| {
             it.trains.iter().all(|it| it.positions.len() == 1)
         });
+        self.repair_switches();
         let is_upward = self.random.random();
         self.check_availability(is_upward, None, SETTLING_TIMEOUT_US);
         let dead_area = self.draw_area();
         self.stop_area(dead_area, 2 * SETTLING_TIMEOUT_US);
         let index = self.random.random_range(0..self.trains.len());
         // A new process in the dead area could not tell which of its blocks to release.
+        let mut withholding_us = 0;
         if get_area(self.trains[index].get_front()) != dead_area {
             self.restart_train(index);
+            withholding_us = WITHHOLDING_US - LAPSE_US;
         }
-        // The dead area's last permissions lapse.
-        self.run_for(2 * SECOND);
+        self.run_for(LAPSE_US);
         // The other direction's blocks may still have a fence.
         let timeout_us = match self.areas.iter().any(|area| area.is_recovered()) {
             true => SETTLING_TIMEOUT_US,
-            false => HANDOVER_TIMEOUT_US,
+            false => {
+                HANDOVER_TIMEOUT_US
+                    + withholding_us
+                    + self.areas.len() as u64 * self.switches.get_max_movement_us()
+            }
         };
         self.check_availability(!is_upward, Some(dead_area), timeout_us);
     }

@@ -3,15 +3,17 @@
 use super::area::Area;
 use super::line::{get_area, get_position, get_segment};
 use super::process::{DeviceProcess, derive_keys};
+use crate::switches::{Switches, get_leg};
 use crate::{MILLISECOND, Micros, Random};
 use rand::RngExt;
 use vumara_client::{NetworkRequest, NetworkTrainHandle};
-use vumara_layout::{AreaId, NetworkSegment};
+use vumara_layout::{AreaId, Network, NetworkSegment};
 use vumara_protocol::DeviceClass;
 
 /// Each process has one train.
 pub(super) const HANDLE: NetworkTrainHandle = NetworkTrainHandle(0);
 const MAX_INTERVAL_US: Micros = 400 * MILLISECOND;
+const MAX_POSITION_COUNT: usize = 12;
 const MAX_EXTENSION_LENGTH: u32 = 6;
 
 /// What a train asks for.
@@ -27,6 +29,8 @@ pub(super) struct Intention {
 pub(super) struct Train {
     /// The positions that it occupies, from its rear forward.
     pub(super) positions: Vec<u32>,
+    /// By position, the leg that it stands on, holds or asks for.
+    legs: [u8; MAX_POSITION_COUNT],
     pub(super) intention: Intention,
     /// It then keeps its intention, and enters no block.
     pub(super) is_standing: bool,
@@ -37,6 +41,7 @@ impl Train {
     pub(super) fn new(position: u32) -> Self {
         Self {
             positions: vec![position],
+            legs: [0; MAX_POSITION_COUNT],
             intention: Intention {
                 destination: position,
                 ..Intention::default()
@@ -65,21 +70,47 @@ impl Train {
         self.positions[self.positions.len() - 1]
     }
 
+    pub(super) fn list_permitted_segments(
+        &self,
+        now: Micros,
+        process: &DeviceProcess,
+    ) -> Vec<NetworkSegment> {
+        let client = &process.client;
+        let is_occupying = |it| (self.positions).contains(&get_position(client.get_network(), it));
+        let blocks = client.get_permitted_blocks(now, HANDLE, is_occupying);
+        Vec::from_iter(blocks.iter().map(|it| (it.area, it.held.segment).into()))
+    }
+
     pub(super) fn list_permitted_positions(
         &self,
         now: Micros,
         process: &DeviceProcess,
     ) -> Vec<u32> {
-        let is_occupying =
-            |it: NetworkSegment| self.positions.contains(&get_position(it.area, it.segment));
-        let blocks = process
-            .client
-            .get_permitted_blocks(now, HANDLE, is_occupying);
+        let segments = self.list_permitted_segments(now, process).into_iter();
+        Vec::from_iter(segments.map(|it| get_position(process.client.get_network(), it)))
+    }
+
+    /// Returns the segments in the newest reply of each area.
+    pub(super) fn list_held_segments(&self, process: &DeviceProcess) -> Vec<NetworkSegment> {
+        let iter_segments = |area| {
+            let replies = process.client.get_train_reply(HANDLE, area).into_iter();
+            (replies.flat_map(|it| &it.authority)).map(move |held| (area, held.segment).into())
+        };
         Vec::from_iter(
-            blocks
-                .iter()
-                .map(|it| get_position(it.area, it.held.segment)),
+            process
+                .client
+                .get_network()
+                .area_ids()
+                .flat_map(iter_segments),
         )
+    }
+
+    /// Has the train ask for the leg of `it` from now on, unless it stands in that block.
+    fn select_leg(&mut self, network: &Network, it: NetworkSegment) {
+        let position = get_position(network, it);
+        if !self.positions.contains(&position) {
+            self.legs[position as usize] = get_leg(network.area_layout(it.area), it.segment);
+        }
     }
 
     /// Returns the positions from the rear to the destination.
@@ -102,10 +133,12 @@ impl Train {
             return Some(self.positions.remove(0));
         }
         let next = *self.list_path_positions().get(1)?;
-        let is_entered =
-            !self.is_standing && self.list_permitted_positions(now, process).contains(&next);
-        self.positions.extend(is_entered.then_some(next));
-        is_entered.then_some(next)
+        let network = process.client.get_network();
+        let segment = (self.list_permitted_segments(now, process).into_iter())
+            .find(|it| !self.is_standing && get_position(network, *it) == next)?;
+        self.select_leg(network, segment);
+        self.positions.push(next);
+        Some(next)
     }
 
     /// A train can stop at once, so it obeys every recall. It reverses only on one block.
@@ -113,6 +146,7 @@ impl Train {
         &mut self,
         process: &DeviceProcess,
         position_count: u32,
+        switches: &mut Switches,
         random: &mut Random,
     ) {
         let (front, intention) = (self.get_front(), &mut self.intention);
@@ -121,6 +155,7 @@ impl Train {
         } else if self.positions.len() == 1
             && (intention.destination == front || random.random_ratio(1, 5))
         {
+            switches.draw_legs(&mut self.legs, &self.positions);
             let length = random.random_range(1..=MAX_EXTENSION_LENGTH);
             intention.is_upward = random.random();
             intention.destination = match intention.is_upward {
@@ -136,11 +171,15 @@ impl Train {
         now: Micros,
         process: &mut DeviceProcess,
         position_count: u32,
+        switches: &mut Switches,
         random: &mut Random,
     ) {
         self.due_at = now + random.random_range(MAX_INTERVAL_US / 10..MAX_INTERVAL_US);
         if !self.is_standing {
-            self.draw_intention(process, position_count, random);
+            self.draw_intention(process, position_count, switches, random);
+        }
+        for segment in self.list_held_segments(process) {
+            self.select_leg(process.client.get_network(), segment);
         }
         let request = self.create_request(process);
         tracing::debug!(time_us = now, positions = ?self.positions, ?request);
@@ -148,19 +187,23 @@ impl Train {
     }
 
     fn create_request(&self, process: &DeviceProcess) -> NetworkRequest {
+        let get_own_segment = |position: u32, is_upward| {
+            let leg = self.legs[position as usize];
+            get_segment(process.client.get_network(), position, leg, is_upward)
+        };
         let to_path = |positions: &[u32]| {
             Vec::from_iter(
                 positions
                     .iter()
-                    .map(|it| get_segment(*it, self.intention.is_upward)),
+                    .map(|it| get_own_segment(*it, self.intention.is_upward)),
             )
         };
         let find_reply = |position| process.client.get_train_reply(HANDLE, get_area(position));
+        let held = self.list_held_segments(process);
         let is_held = |position: &u32| {
-            let mut held = find_reply(*position)
+            [true, false]
                 .into_iter()
-                .flat_map(|it| &it.authority);
-            held.any(|it| get_position(get_area(*position), it.segment) == *position)
+                .any(|is_upward| held.contains(&get_own_segment(*position, is_upward)))
         };
         match self
             .positions

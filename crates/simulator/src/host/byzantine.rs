@@ -88,8 +88,7 @@ pub(crate) struct DefectSwitches(Vec<(Defect, Arc<FaultSwitch>)>);
 impl DefectSwitches {
     pub(super) fn new() -> Self {
         Self(
-            Defect::VARIANTS
-                .iter()
+            (Defect::VARIANTS.iter().chain(Defect::SWITCH_VARIANTS))
                 .map(|(_, defect)| (*defect, Arc::default()))
                 .collect(),
         )

@@ -1,13 +1,14 @@
 //! Draws a fault schedule from a seed, and runs it.
 
 mod area;
+mod switches;
 mod upgrades;
 
 use crate::fault::MAX_TOLERATED_SLOWNESS_US;
 use crate::railway::LINE_BLOCK_COUNT;
 use crate::{
     Behaviour, CLIENT_COUNT, Check, Config, Damage, Fault, FaultId, Healing, LinkSet, MILLISECOND,
-    MessageKind, Micros, Random, Report, SECOND, Simulation, Stop,
+    MessageKind, Micros, Random, Report, SECOND, Simulation, Stop, SwitchConfig,
 };
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
@@ -26,6 +27,10 @@ pub const FIRST_CHANGE_SEED: u64 = 1_000_000_000;
 pub const FIRST_UPGRADE_SEED: u64 = 3_000_000_000;
 /// Every seed from this one on runs a network of areas instead, in some of them with recoveries.
 pub const FIRST_AREA_SEED: u64 = 4_000_000_000;
+/// From this seed on, the earlier ranges repeat with switches.
+pub const FIRST_SWITCH_SEED: u64 = 5_000_000_000;
+/// Faults go on for this much longer if there are switches.
+const SWITCH_DURATION_US: Micros = 4 * SECOND;
 /// Faults go on for at most this long during a key change, and a quarter of it during another.
 const MAX_CHANGE_DURATION_US: Micros = 40 * SECOND;
 const CLOCK_OFFSETS_MS: [i64; 5] = [-86_400_000, -5_000, 300, 5_000, 86_400_000];
@@ -83,9 +88,10 @@ pub fn run_seed(seed: u64) -> Report {
 
 /// Runs the faults of `seed` with other delays and keys, unless `variant` is 0.
 pub fn run_seed_variant(seed: u64, variant: u64) -> Report {
-    let run_schedule = || match seed {
-        FIRST_AREA_SEED.. => crate::areas::run_schedule(seed, variant),
-        _ => Scheduler::new(seed, variant).run(),
+    let switches = (seed >= FIRST_SWITCH_SEED).then(|| SwitchConfig::draw(seed));
+    let run_schedule = || match seed % FIRST_SWITCH_SEED {
+        FIRST_AREA_SEED.. => crate::areas::run_schedule(seed, variant, switches),
+        _ => Scheduler::new(seed, variant, switches).run(),
     };
     catch_unwind(AssertUnwindSafe(run_schedule)).unwrap_or_else(|payload| {
         let message = (payload.downcast_ref::<String>().map(String::as_str))
@@ -97,11 +103,15 @@ pub fn run_seed_variant(seed: u64, variant: u64) -> Report {
 }
 
 impl Scheduler {
-    fn new(seed: u64, variant: u64) -> Self {
+    fn new(seed: u64, variant: u64, switches: Option<SwitchConfig>) -> Self {
         let mut random = Random::seed_from_u64(seed);
         // The simulation uses stream 0 of the same seed.
         random.set_stream(1);
-        let config = Config::draw(seed + variant, &mut random);
+        let mut config = Config::draw(seed + variant, &mut random);
+        config.switches = switches.map(|switches| SwitchConfig {
+            is_controlled: seed % FIRST_SWITCH_SEED < FIRST_CHANGE_SEED || !seed.is_multiple_of(3),
+            ..switches
+        });
         Self::with_simulation(Simulation::new(config).omit_serials(), seed, random)
     }
 
@@ -124,12 +134,18 @@ impl Scheduler {
         let kind_count = self.choose(&[2, 3, 5, 8, usize::MAX]);
         let kinds = Event::iter().sample(&mut self.random, kind_count.min(Event::iter().len()));
         let max_gap_us = self.choose(&[150, 400, 1_000]) * MILLISECOND;
-        let min_duration_us = START_UP_US + self.random.random_range(SECOND..3 * SECOND);
+        let switches = self.simulation.world.config.switches;
+        let min_duration_us = START_UP_US
+            + self.random.random_range(SECOND..3 * SECOND)
+            + switches.map_or(0, |_| SWITCH_DURATION_US);
         if self.random.random_ratio(7, 8) {
             self.advance_time(START_UP_US);
         }
         self.begin_lasting_faults();
-        match self.simulation.world.config.seed {
+        if switches.is_some_and(|it| !it.is_controlled) {
+            self.run_control_start(&kinds);
+        }
+        match self.simulation.world.config.seed % FIRST_SWITCH_SEED {
             FIRST_UPGRADE_SEED.. => self.run_upgrades(&kinds),
             FIRST_CHANGE_SEED.. => self.run_changes(kinds.clone(), max_gap_us),
             _ => {}
@@ -177,6 +193,7 @@ impl Scheduler {
             let message = "a key change is unfinished".into();
             (self.simulation.world).add_violation(Check::Progress, message);
         }
+        self.check_switch_availability();
         if self.random.random_ratio(1, 3) {
             self.inject_event(Event::Silence);
         }
@@ -354,6 +371,14 @@ impl Scheduler {
         while !self.faulty.is_empty() && self.random.random() {
             let fault = self.draw_byzantine_fault();
             self.simulation.begin_fault(fault);
+        }
+        if self.has_switches() && !self.faulty.is_empty() && self.random.random_ratio(1, 3) {
+            let behaviour = Behaviour::Replies(self.choose(ReplyFault::VARIANTS).1);
+            let replicas = self.faulty;
+            self.simulation.begin_fault(Fault::Byzantine {
+                replicas,
+                behaviour,
+            });
         }
         if self.has_twins && self.random.random() {
             let fault = self.draw_twin_split().0;
@@ -619,7 +644,10 @@ impl Scheduler {
                 return;
             }
             Event::Defect => {
-                let defect = self.choose(Defect::VARIANTS).1;
+                let defect = match self.has_switches() && self.random.random() {
+                    true => self.choose(Defect::SWITCH_VARIANTS).1,
+                    false => self.choose(Defect::VARIANTS).1,
+                };
                 for _ in 0..self.random.random_range(1..=MAX_FAULTY_COUNT) {
                     if let Some(replica) = self.choose_damageable_replica(replicas) {
                         let replicas = ReplicaMask::of(replica);

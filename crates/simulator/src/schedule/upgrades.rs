@@ -145,7 +145,7 @@ impl Scheduler {
     }
 
     /// In one call of `ratio`, injects up to 3 faults within a few hundred milliseconds.
-    fn inject_burst(&mut self, kinds: &[Event], ratio: u32) {
+    pub(super) fn inject_burst(&mut self, kinds: &[Event], ratio: u32) {
         if self.random.random_ratio(1, 3) {
             self.simulation.copy_disks();
         }
@@ -171,12 +171,12 @@ impl Scheduler {
     }
 
     /// Returns whether a check has failed, or a change keeps the next from starting.
-    fn is_blocked(&self) -> bool {
+    pub(super) fn is_blocked(&self) -> bool {
         !self.simulation.report().violations.is_empty() || self.simulation.is_changing()
     }
 
     /// Runs until `condition` holds or a check fails. Returns false after `timeout_us`.
-    fn advance_until(
+    pub(super) fn advance_until(
         &mut self,
         timeout_us: Micros,
         condition: impl Fn(&Simulation) -> bool,
@@ -191,7 +191,7 @@ impl Scheduler {
         true
     }
 
-    fn wait_until(&mut self, event: &str, condition: impl Fn(&Simulation) -> bool) {
+    pub(super) fn wait_until(&mut self, event: &str, condition: impl Fn(&Simulation) -> bool) {
         if !self.advance_until(MAX_DURATION_US, condition) {
             let message = format!("timeout_us={MAX_DURATION_US} has passed before {event}");
             (self.simulation.world).add_violation(Check::Progress, message);

@@ -15,4 +15,5 @@ mod slow_replicas;
 mod state_transfer;
 mod successive_liars;
 mod support;
+mod switches;
 mod upgrades;

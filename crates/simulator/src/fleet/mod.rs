@@ -1,18 +1,21 @@
 //! The client processes, their devices, and the record of what they saw.
 
+mod switches;
+
 use crate::device_network::{Segment, Socket};
 use crate::dispatchers::{RandomDispatcher, RemovalStep};
 use crate::operator::ChangeStep;
 use crate::railway::{
-    DISPATCHER_COUNT, LINE_BLOCK_COUNT, REPORT_INTERVAL_MS, Railway, TRAIN_COUNT,
+    DISPATCHER_COUNT, LINE_BLOCK_COUNT, REPORT_INTERVAL_MS, Railway, SWITCH_POSITIONS, TRAIN_COUNT,
 };
 use crate::script::Script;
+use crate::switches::{Controller, Switches, TaskId};
 use crate::world::World;
 use crate::{CLIENT_COUNT, Check, Effect, MILLISECOND, Micros, NEVER};
 use rand::RngExt;
 use std::collections::VecDeque;
 use std::io::ErrorKind;
-use vumara_authority::{BlockId, CommandReply, Encoding, SensorState};
+use vumara_authority::{BlockId, Command, CommandReply, Encoding, HeldBlock, SensorState};
 use vumara_client::{
     Action, Client, ConnectionError, DeviceHandle, Endpoint, Event, GroupId, Ticket, TrainHandle,
 };
@@ -38,6 +41,8 @@ struct Device {
     /// What the last command of a removing dispatcher was for.
     removal_step: RemovalStep,
     change_step: ChangeStep,
+    /// The staff's task that the last command was for.
+    task_id: Option<TaskId>,
 }
 
 impl Device {
@@ -61,6 +66,7 @@ struct ClientProcess {
     group: GroupId,
     incarnation: u32,
     devices: Vec<Device>,
+    controllers: Vec<Controller>,
     deadline: Micros,
 }
 
@@ -102,6 +108,7 @@ impl ClientProcess {
                 issue_times: Vec::new(),
                 removal_step: RemovalStep::None,
                 change_step: ChangeStep::default(),
+                task_id: None,
             }
         };
         let devices = classes
@@ -114,6 +121,7 @@ impl ClientProcess {
             group,
             incarnation,
             devices,
+            controllers: Vec::new(),
             deadline: world.now,
         }
     }
@@ -165,6 +173,7 @@ impl ClientProcess {
 pub(crate) struct Fleet {
     clients: Vec<ClientProcess>,
     pub(crate) railway: Railway,
+    pub(crate) switches: Switches,
     pub(crate) random_dispatcher: RandomDispatcher,
     recorder: Recorder,
     pub(crate) answers: Vec<Answer>,
@@ -179,7 +188,13 @@ impl Fleet {
             clients: (0..client_count)
                 .map(|index| ClientProcess::start(index, 0, world))
                 .collect(),
-            railway: Railway::new(),
+            railway: Railway::new(world.deployment.configuration.layout.clone()),
+            switches: Switches::new(
+                world.config.seed,
+                world.config.switches.filter(|_| client_count > 0),
+                world.deployment.configuration.parameters,
+                SWITCH_POSITIONS.into_iter(),
+            ),
             random_dispatcher: RandomDispatcher::default(),
             recorder: Recorder::in_memory(),
             answers: Vec::new(),
@@ -212,6 +227,7 @@ impl Fleet {
     }
 
     pub(crate) fn check_waits(&self, world: &mut World) {
+        self.check_controller_waits(world);
         for (client_index, process) in self.clients.iter().enumerate() {
             for device in &process.devices {
                 if let Some((_, scheduled_at)) = device.waits.front() {
@@ -221,8 +237,12 @@ impl Fleet {
         }
     }
 
-    /// Checks every wait, and then ends those of the sensors that a change has just retired.
-    pub(crate) fn end_retired_waits(&mut self, world: &mut World) {
+    /// Call it when a change is executed. It checks every wait, and then ends those of retired sensors.
+    pub(crate) fn handle_change(&mut self, world: &mut World) {
+        if world.operator.has_started_control() && self.switches.controlled_since == NEVER {
+            self.switches.controlled_since = world.now;
+            world.count_effect(Effect::ControlStart);
+        }
         self.check_waits(world);
         let devices = (self.clients.iter_mut()).flat_map(|process| &mut process.devices);
         for device in devices.filter(|device| world.operator.is_retired(device.class)) {
@@ -256,9 +276,11 @@ impl Fleet {
                 self.run_device(client_index, device_index, world);
             }
         }
+        self.run_controllers(client_index, world);
         self.clients[client_index].client.handle_timeout(now);
         self.record_events(client_index, world);
         self.check_permissions(world);
+        self.check_switches(world);
         let process = &mut self.clients[client_index];
         process.perform_actions(client_index, world);
         let deadline = process.client.next_deadline().unwrap_or(NEVER).max(now + 1);
@@ -266,6 +288,7 @@ impl Fleet {
             .devices
             .iter()
             .map(|device| device.due_at)
+            .chain(process.controllers.iter().map(|it| it.due_at))
             .fold(deadline, Micros::min);
     }
 
@@ -304,8 +327,13 @@ impl Fleet {
                 let command = match class {
                     _ if last_scheduled_at.is_some() || is_operator_turn => None,
                     DeviceClass::Dispatcher(0) => match &mut self.script {
-                        Some(script) => script.commands.pop_front(),
-                        None => Some(self.random_dispatcher.draw_command(&mut world.random)),
+                        Some(script) => script.take_command(),
+                        None => Some(match self.switches.draw_shown_position() {
+                            Some(position) => Command::ShowSwitches {
+                                block: self.railway.get_block(position),
+                            },
+                            None => self.random_dispatcher.draw_command(&mut world.random),
+                        }),
                     },
                     _ => {
                         device.removal_step = self.removal_step;
@@ -313,7 +341,12 @@ impl Fleet {
                         let handover = self
                             .has_handovers
                             .then(|| self.railway.create_handover(now));
-                        self.removal_step.get_command().or(handover)
+                        let command = self.removal_step.get_command().or(handover);
+                        let block = self.railway.get_block(self.switches.get_work_position());
+                        let work = (self.switches.create_work_command(block))
+                            .filter(|_| command.is_none());
+                        device.task_id = work.as_ref().map(|it| it.0);
+                        command.or(work.map(|it| it.1))
                     }
                 };
                 let ticket = command.map(|command| {
@@ -321,7 +354,7 @@ impl Fleet {
                 });
                 let ticket = ticket.or_else(|| {
                     last_scheduled_at.is_none().then_some(())?;
-                    device.removal_step = RemovalStep::None;
+                    (device.removal_step, device.task_id) = (RemovalStep::None, None);
                     device.change_step = world.operator.get_step();
                     world.operator.send_command(now, client, handle)
                 });
@@ -355,11 +388,15 @@ impl Fleet {
             // On sight, a train stops short of another.
             .filter(|held| {
                 !held.is_on_sight
-                    || self.railway.read_sensor(held.segment.0 / 2) == SensorState::Clear
+                    || self
+                        .railway
+                        .read_sensor(self.railway.layout.segment_block(held.segment).0)
+                        == SensorState::Clear
             });
         match next.map(|held| self.railway.move_train(train, held.segment)) {
             Some(Ok(blocks)) => {
                 world.count_effect(Effect::TrainMovement);
+                (self.switches).count_entry(world.now, blocks[1], &mut world.report);
                 let is_added = self.railway.get_block(blocks[1]).0 >= LINE_BLOCK_COUNT;
                 (world.report).count_effects(Effect::MovementOnAddedBlock, is_added.into());
                 blocks
@@ -376,7 +413,13 @@ impl Fleet {
         }
         let client = &mut self.clients[client_index].client;
         let (reply, script) = (client.get_train_reply(handle), self.script.as_ref());
-        let request = (self.railway).draw_request(train, reply, script, &mut world.random);
+        let request = (self.railway).draw_request(
+            train,
+            reply,
+            script,
+            &mut self.switches,
+            &mut world.random,
+        );
         client
             .send_request(world.now, handle, &request)
             .expect("the path is short")
@@ -394,25 +437,38 @@ impl Fleet {
         process.deadline = now;
     }
 
+    fn get_train(&self, train: u32) -> (&Client, &Device, TrainHandle) {
+        let (client_index, device_index) = locate_device(DeviceClass::Train(train));
+        let process = &self.clients[client_index];
+        let device = &process.devices[device_index];
+        let DeviceHandle::Train(handle) = device.handle else {
+            unreachable!("a device's class matches its handle");
+        };
+        (&process.client, device, handle)
+    }
+
+    fn get_permitted_blocks(&self, train: u32, now: Micros) -> &[HeldBlock] {
+        let (client, _, handle) = self.get_train(train);
+        let is_occupying = |segment| self.railway.is_occupying(train, segment);
+        client.get_permitted_blocks(now, handle, is_occupying)
+    }
+
+    /// Returns whether the reply to the last request of `train` has exactly one block.
+    pub(crate) fn is_holding_one_block(&self, train: u32) -> bool {
+        let (client, device, handle) = self.get_train(train);
+        device.waits.is_empty()
+            && (client.get_train_reply(handle)).is_some_and(|it| it.authority.len() == 1)
+    }
+
     /// Iterates over the positions that `train` is permitted at `now`, each with `is_on_sight`.
     pub(crate) fn iter_permitted_positions(
         &self,
         train: u32,
         now: Micros,
     ) -> impl Iterator<Item = (u32, bool)> {
-        let (client_index, device_index) = locate_device(DeviceClass::Train(train));
-        let process = &self.clients[client_index];
-        let DeviceHandle::Train(handle) = process.devices[device_index].handle else {
-            unreachable!("a device's class matches its handle");
-        };
-        let is_occupying = |segment| self.railway.is_occupying(train, segment);
-        (process
-            .client
-            .get_permitted_blocks(now, handle, is_occupying)
-            .iter())
-        .map(|held| {
+        (self.get_permitted_blocks(train, now).iter()).map(|held| {
             (
-                self.railway.get_position(held.segment.0 / 2),
+                self.railway.get_segment_position(held.segment),
                 held.is_on_sight,
             )
         })
@@ -436,9 +492,10 @@ impl Fleet {
 
     fn record_events(&mut self, client_index: usize, world: &mut World) {
         let now = world.now;
-        let process = &mut self.clients[client_index];
-        while let Some(event) = process.client.poll_event() {
+        while let Some(event) = self.clients[client_index].client.poll_event() {
             tracing::trace!(?event);
+            self.handle_controller_event(client_index, &event, world);
+            let process = &mut self.clients[client_index];
             let (handle, ticket) = match event {
                 Event::Sent {
                     device,
@@ -450,7 +507,9 @@ impl Fleet {
                     let observed_at =
                         sensor.map(|sensor| sensor.issue_times[ticket.0 as usize - 1]);
                     world.time.record_input(&input, observed_at.unwrap_or(now));
-                    if input.header.kind == InputKind::Request {
+                    if input.header.kind == InputKind::Request
+                        && matches!(device, DeviceHandle::Train(_))
+                    {
                         world.check_request(ticket, &input);
                     }
                     self.recorder.record_input(&input, now, now);
@@ -476,10 +535,20 @@ impl Fleet {
                 } => {
                     self.recorder.record_certificate(&certificate, now);
                     if let Some(sender) = process.devices.iter().find(|it| it.handle == device)
+                        && matches!(device, DeviceHandle::Dispatcher(_))
                         && let Ok(reply) = CommandReply::decode(&certificate.answer.decision)
                     {
+                        tracing::debug!(?sender.class, ?reply);
                         self.removal_step.apply_reply(sender.removal_step, &reply);
                         self.random_dispatcher.apply_reply(&reply);
+                        if let Some(task_id) = sender.task_id {
+                            (self.switches).apply_work_reply(
+                                now,
+                                task_id,
+                                &reply,
+                                &mut world.report,
+                            );
+                        }
                     }
                     if let Some(sender) = process.devices.iter().find(|it| it.handle == device)
                         && let Some(change) = world
@@ -488,11 +557,13 @@ impl Fleet {
                         && let Some(&retired) = change.layout.retired_blocks.first()
                     {
                         let added = BlockId(change.amendment.device_counts[0] - 1);
-                        self.railway.replace_block(retired, added);
+                        self.railway
+                            .replace_block(retired, added, world.operator.layout.clone());
                         world.count_effect(Effect::LayoutChange);
                     }
                     if let DeviceHandle::Train(train) = device {
                         let answer = &certificate.answer;
+                        tracing::debug!(?answer.device, reply = ?process.client.get_train_reply(train));
                         let deadline = process.client.get_permission_deadline(train);
                         world.check_permission_deadline(answer.device, answer.height, deadline);
                     }
@@ -539,8 +610,11 @@ impl Fleet {
                 .find(|device| device.handle == handle)
             else {
                 assert!(
-                    matches!(handle, DeviceHandle::Sensor(_)),
-                    "only sensors are replaced"
+                    matches!(
+                        handle,
+                        DeviceHandle::Sensor(_) | DeviceHandle::Controller(_)
+                    ),
+                    "only replaced sensors and controllers are not in devices"
                 );
                 continue;
             };
@@ -562,6 +636,7 @@ impl Fleet {
         };
         let mut header = world.deployment.create_history_header();
         for (link, change) in (world.operator.chain.iter_links()).zip(&world.operator.changes) {
+            header.add_roles(link, &change.roles);
             (header.add_change(link.clone(), &change.layout)).expect("the change was applied");
         }
         let result = (self.recorder.finish(world.now))
