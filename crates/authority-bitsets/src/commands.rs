@@ -72,9 +72,10 @@ impl BitsetAuthority {
                 };
                 let entry = self.get_restriction(id)?;
                 check_creation(&entry.creation, Refusal::UnknownRestriction)?;
-                let guest_count = self.configuration.guest_dispatchers.len();
+                let other_role_count = self.configuration.guest_dispatchers.len()
+                    + self.configuration.controllers.len();
                 if entry.owner == header.session.dispatcher
-                    || self.configuration.dispatcher_count as usize == guest_count + 1
+                    || self.configuration.dispatcher_count as usize == other_role_count + 1
                 {
                     return Ok(lift(self));
                 }

@@ -146,8 +146,9 @@ fn validate_target(
 fn needs_two_dispatchers(state: &State, sender: DispatcherId, command: &Command) -> bool {
     match command {
         Command::Lift { id } => {
-            let guest_count = state.configuration.guest_dispatchers.len();
-            state.configuration.dispatcher_count as usize > guest_count + 1
+            let other_role_count =
+                state.configuration.guest_dispatchers.len() + state.configuration.controllers.len();
+            state.configuration.dispatcher_count as usize > other_role_count + 1
                 && has_other_owner(state, *id, sender)
         }
         Command::PermitOnSight { .. }

@@ -99,8 +99,9 @@ impl Database {
         match command {
             Command::Lift { id } => {
                 // A guest passes rule 30 only as the owner.
-                let guest_count = self.configuration.guest_dispatchers.len();
-                self.configuration.dispatcher_count as usize > guest_count + 1
+                let other_role_count = self.configuration.guest_dispatchers.len()
+                    + self.configuration.controllers.len();
+                self.configuration.dispatcher_count as usize > other_role_count + 1
                     && !self.owns.contains(sender, id)
             }
             Command::PermitOnSight { .. }

@@ -90,9 +90,10 @@ impl Tables {
             }
             Command::Lift { id } => {
                 // A guest that is not the owner has failed `check_role`.
-                let guest_count = self.configuration.guest_dispatchers.len();
+                let other_role_count = self.configuration.guest_dispatchers.len()
+                    + self.configuration.controllers.len();
                 if self.find_restriction(id)?.owner == sender
-                    || self.configuration.dispatcher_count as usize == guest_count + 1
+                    || self.configuration.dispatcher_count as usize == other_role_count + 1
                 {
                     Ok(Quorum::OneDispatcher)
                 } else {

@@ -1,4 +1,4 @@
-//! Which devices are switch controllers, and the payload of their inputs. No rule reads either.
+//! Which devices are switch controllers, and the payload of their inputs.
 
 use std::sync::Arc;
 

@@ -84,7 +84,7 @@ pub struct Configuration {
     pub guest_dispatchers: Vec<DispatcherId>,
     /// Whether the cluster sets and proves switches (rules 31 to 34). No change turns it off.
     pub controls_switches: bool,
-    /// The identifiers below `dispatcher_count` that are switch controllers. Only execution reads it.
+    /// The identifiers below `dispatcher_count` that are switch controllers. They confirm no command.
     pub controllers: Controllers,
 }
 

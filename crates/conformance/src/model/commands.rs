@@ -60,6 +60,7 @@ impl Model {
                 return Ok(self.find_restriction(*id)?.owner != sender
                     && configuration.dispatcher_count as usize
                         - configuration.guest_dispatchers.len()
+                        - configuration.controllers.len()
                         > 1);
             }
             Command::PermitOnSight { train, blocks } => {

@@ -142,6 +142,7 @@ macro_rules! for_all_vectors {
             old_proof_is_unconfirmed
             clamp_replaces_the_detection
             control_begins_without_a_movement
+            controller_is_no_second_dispatcher
             contradicted_clamp_is_deleted
             clamp_deletes_the_proposals_for_its_switch
             release_cancels_a_movement

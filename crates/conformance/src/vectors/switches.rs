@@ -3,9 +3,9 @@
 use vumara_authority::SensorState::{Clear, Disturbed, Occupied};
 use vumara_authority::SwitchDetection::{Position, Trailed, Undetected};
 use vumara_authority::{
-    BlockId, Command, CommandRefusal as Refusal, Configuration, Detection, Recovery, Restriction,
-    Serial, SwitchDetection, SwitchPosition, SwitchReply, SwitchReport, SwitchReportHeader,
-    TrainId,
+    BlockId, Command, CommandRefusal as Refusal, Configuration, Detection, DispatcherId, Recovery,
+    Restriction, Serial, SwitchDetection, SwitchPosition, SwitchReply, SwitchReport,
+    SwitchReportHeader, TrainId,
 };
 use vumara_layout::{BlockDetails, LinkDetails, Switch};
 
@@ -321,6 +321,19 @@ pub fn deferred_command_ends_if_its_positions_are_shown(subject: Subject) {
     assert!(is_stopped_before(&mut fixture, 4));
     report_switch(&mut fixture, Position(1), serial);
     assert!(!is_stopped_before(&mut fixture, 4));
+}
+
+/// Rule 14: a controller confirms nothing, so the only dispatcher lifts any restriction alone.
+pub fn controller_is_no_second_dispatcher(subject: Subject) {
+    let mut fixture = start_junction(subject);
+    fixture.impose_restriction(0, Restriction::StopAll);
+    let next = Configuration {
+        guest_dispatchers: vec![DispatcherId(0)],
+        controllers: [(DispatcherId(2), JUNCTION)].into_iter().collect(),
+        ..fixture.configuration.clone()
+    };
+    assert_eq!(fixture.apply_change(next, &[]), Ok(()));
+    fixture.expect_applied(1, &lift_restriction(0));
 }
 
 /// Rule 27: control begins without a movement under a train that is permitted.
