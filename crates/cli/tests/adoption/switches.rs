@@ -153,7 +153,12 @@ fn controller_moves_its_switch_through_restarts_and_a_recovery() {
     machine.set_state(Position(1), false);
     run_controller(&mut controller, &machine, || {
         wait_for_permission(&mut train);
-        (train.send_request(&Request::Move { path, marks: 0 }, TIMEOUT)).unwrap();
+        let release = (train.send_request(&Request::Move { path, marks: 0 }, TIMEOUT)).unwrap();
+        for index in 3..7 {
+            cluster.wait_for_status(index, "it has stored the release", |it| {
+                it.node.stable_height >= release.certificate.answer.height
+            });
+        }
         let mut dispatchers = [0, 1].map(|index| trackside.connect_dispatcher(index));
         kill_replicas(&mut cluster, 0..3);
         recover_cluster(&mut cluster, &[3, 4, 5, 6], "");

@@ -64,6 +64,8 @@ impl KnownState<'_> {
             && entries.all(|&entry| {
                 self.is_restricted(ticket, entry, position) != Some(true)
                     && (self.holdings.iter_certain_holders(entry, position))
+                        // The request at `position` releases its blocks before the queue is read.
+                        .filter(|holding| position < holding.window.to)
                         .all(|holding| holding.window.from > ticket.issue.from)
             })
     }

@@ -263,7 +263,10 @@ impl ReplyCheck<'_> {
             if !write.value.contains(&block) {
                 // The command leaves a held block in the permit.
                 let Window { from, to } = write.window;
-                if !directives.may_have_been_permitted(self.train, block, to.min(position)) {
+                let is_genesis = to == Position::START;
+                if is_genesis
+                    || !directives.may_have_been_permitted(self.train, block, to.min(position))
+                {
                     return Some(false);
                 } else if from != to {
                     return None;

@@ -165,3 +165,26 @@ fn guest_may_impose_only_stops_and_lift_only_its_own() {
             .alter_decision(|reply| *reply = CommandReply::Refused(CommandRefusal::NotAuthorized));
     });
 }
+
+#[test]
+fn release_by_the_request_itself_can_make_a_ticket_due() {
+    let layout = add_borders(&Layout::straight_line(BLOCK_COUNT), &[0, BLOCK_COUNT]);
+    let script = &mut Script::with_layout(false, layout);
+    let build_enter = |path, marks| Request::Enter { path, marks };
+    // Each train leaves the area, and asks to enter it at the other end.
+    execute_request(
+        script,
+        EASTBOUND_TRAIN,
+        build_enter(build_path([15, 13]), 1 << 1),
+    );
+    [0, 7]
+        .into_iter()
+        .for_each(|block| script.execute_report(block, CLEAR));
+    let path = build_path((0..7).map(|block| 2 * block));
+    execute_request(script, WESTBOUND_TRAIN, build_enter(path, 1 << 6));
+    let report = script.service.check_history();
+    assert_eq!(
+        (report.violations, report.statistics.queued_block_count),
+        (vec![], 1)
+    );
+}
