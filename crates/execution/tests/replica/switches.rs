@@ -16,7 +16,7 @@ use vumara_change::{AddedRoles, Change, ChangeRefusal, ClusterReply};
 use vumara_execution::{Implementation, NOTIFICATION_INTERVAL_US, StateMachine};
 use vumara_layout::{BlockDetails, BlockLabels, LayoutChange, LinkDetails, Switch};
 use vumara_protocol::frame::ReplicaFrame;
-use vumara_protocol::{DeviceClass, DeviceId, Input, InputKind, Outcome};
+use vumara_protocol::{BatchVersion, DeviceClass, DeviceId, Input, InputKind, Outcome};
 
 /// Block 1 has one switch, and its only link needs position 1. Train 0 holds block 0.
 const BLOCK: BlockId = BlockId(1);
@@ -67,7 +67,10 @@ struct Junction {
 
 impl Junction {
     fn start(implementation: Implementation, starts_control: bool) -> Self {
-        let mut fixture = Fixture::start(implementation);
+        Self::from_fixture(Fixture::start(implementation), starts_control)
+    }
+
+    fn from_fixture(mut fixture: Fixture, starts_control: bool) -> Self {
         let layout = create_switch_change(BLOCK, 1, 1);
         fixture.apply_change(&prepare_roles(&fixture, layout, &[BLOCK.0], starts_control));
         let controller = fixture.get_device(DeviceClass::Dispatcher(2));
@@ -203,6 +206,22 @@ fn each_step_from_the_grant_to_the_permission_notifies_the_next_device() {
         assert!(!junction.request_block());
         junction.report_switch(Position(1), Some(serial));
         assert_eq!(junction.take_notifications(), []);
+    }
+}
+
+#[test]
+fn the_state_of_a_release_gets_switches_and_their_control_by_a_change() {
+    for version in [BatchVersion::V2, BatchVersion::V3] {
+        let mut fixture = Fixture::start_with_rules(get_tables(), version);
+        fixture.apply_change(
+            &fixture.prepare_change(LayoutChange::default(), |it| it.device_counts[1] += 1),
+        );
+        // If the released rules executed this as a command, its sequence would fence the later ones.
+        let payload = Command::ShowBlock { block: BLOCK }.encode();
+        let request = create_input(DISPATCHERS[0], 100, InputKind::Request, &payload);
+        fixture.replica.execute_batch([request]);
+        fixture.replica.batch_version = BatchVersion::V4;
+        Junction::from_fixture(fixture, true).set_switch();
     }
 }
 
