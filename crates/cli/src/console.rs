@@ -87,6 +87,19 @@ pub struct ConsoleArguments {
     pub timeout_s: u64,
 }
 
+/// Returns `None` for any other device, also for a controller, whose identifier is of the same class.
+pub fn find_dispatcher(
+    config: &ClusterConfig,
+    device: vumara_protocol::DeviceId,
+) -> Option<DispatcherId> {
+    match config.roster.classify_device(device)? {
+        DeviceClass::Dispatcher(index) if config.find_controller_block(device).is_none() => {
+            Some(DispatcherId(index))
+        }
+        _ => None,
+    }
+}
+
 impl ConsoleArguments {
     /// Returns the dispatcher's keys, and a configuration that has that dispatcher.
     fn load_keys(&self, config: &ClusterConfig) -> Result<(DeviceKeys, ClusterConfig)> {
@@ -96,11 +109,10 @@ impl ConsoleArguments {
         });
         let mut candidates = read_device_keys(&path, config.cluster_id)?;
         let (path, mut config) = (path.display(), config.clone());
-        let is_selected =
-            |config: &ClusterConfig, device| match config.roster.classify_device(device) {
-                Some(DeviceClass::Dispatcher(index)) => self.dispatcher.is_none_or(|i| i == index),
-                _ => false,
-            };
+        let is_selected = |config: &ClusterConfig, device| {
+            find_dispatcher(config, device)
+                .is_some_and(|it| self.dispatcher.is_none_or(|i| i == it.0))
+        };
         let devices = Vec::from_iter(candidates.iter().map(|keys| keys.device));
         // A change that the console's files lack may have added the dispatcher.
         if !devices.iter().any(|&it| is_selected(&config, it)) && !has_devices(&config, &devices) {
@@ -113,10 +125,7 @@ impl ConsoleArguments {
                     )
                 })?;
         }
-        let get_index = |device| match config.roster.classify_device(device) {
-            Some(DeviceClass::Dispatcher(index)) => Some(index),
-            _ => None,
-        };
+        let get_index = |device| Some(find_dispatcher(&config, device)?.0);
         let indexes = BTreeSet::from_iter(devices.iter().copied().filter_map(get_index));
         // Refusing such a file altogether would also refuse an emergency stop.
         if let Some(&first) = indexes.first()

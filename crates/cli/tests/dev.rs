@@ -43,7 +43,9 @@ fn creates_a_cluster_and_resumes_it_after_a_kill_on_other_ports() {
     assert!(output.contains("Dashboard: http://127.0.0.1:"), "{output}");
     assert!(!output.contains("The observer ended"), "{output}");
     assert!(output.contains("7/7 up | 0 collisions"), "{output}");
+    assert!(output.contains(" moves, 0 derailments"), "{output}");
     let cluster = ClusterConfig::load(&path.join("vumara-data")).unwrap();
+    assert!(cluster.controls_switches && !cluster.list_controllers().is_empty());
 
     let mut child = build_command(path, "")
         .stdout(Stdio::piped())

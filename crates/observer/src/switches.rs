@@ -3,7 +3,9 @@
 use std::fmt;
 
 use serde::Serialize;
-use vumara_authority::{Layout, SegmentId, SwitchDetection, SwitchPosition, SwitchRecord};
+use vumara_authority::{
+    BlockId, Layout, SegmentId, Snapshot, SwitchDetection, SwitchPosition, SwitchRecord, TrainId,
+};
 
 /// What is known of one switch. The failures come first, in descending order of urgency.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -77,10 +79,12 @@ impl fmt::Display for SwitchStatus<'_> {
 /// The switches of one block.
 #[derive(Clone, Copy)]
 pub struct BlockSwitches<'a> {
-    /// It must contain the block of `record`.
+    /// It must contain `block`.
     pub layout: &'a Layout,
-    /// The block's stored state.
-    pub record: &'a SwitchRecord,
+    /// The block.
+    pub block: BlockId,
+    /// The block's stored state, if it has any.
+    pub record: Option<&'a SwitchRecord>,
     /// Whether the cluster controls switches.
     pub is_controlled: bool,
     /// The block's segment in its holder's path.
@@ -94,18 +98,37 @@ fn find_position(positions: &[SwitchPosition], switch_index: usize) -> Option<u1
 }
 
 impl<'a> BlockSwitches<'a> {
+    /// `holder` is the train that holds `block` in `snapshot`.
+    pub fn from_snapshot(
+        layout: &'a Layout,
+        snapshot: &'a Snapshot,
+        block: BlockId,
+        holder: Option<TrainId>,
+        is_controlled: bool,
+    ) -> Self {
+        let index = (snapshot.switches).binary_search_by_key(&block, |it| it.block);
+        let path = holder.map_or(&[][..], |train| &snapshot.trains[train.0 as usize].path);
+        Self {
+            layout,
+            block,
+            record: index.ok().map(|index| &snapshot.switches[index]),
+            is_controlled,
+            held_segment: layout.block_segments(block).find(|it| path.contains(it)),
+        }
+    }
+
     /// Returns the status of each switch, by index.
     pub fn iter_statuses(self) -> impl Iterator<Item = SwitchStatus<'a>> {
         let (record, needed) = (self.record, self.get_needed_positions());
-        let switches = self.layout.block_switches(record.block).iter().enumerate();
+        let switches = self.layout.block_switches(self.block).iter().enumerate();
         switches.map(move |(index, switch)| {
-            let detection = (record.observation.as_ref()).and_then(|it| it.detections.get(index));
-            let clamp = find_position(&record.clamps, index);
+            let detection = record.and_then(|it| it.observation.as_ref()?.detections.get(index));
+            let clamp = record.and_then(|it| find_position(&it.clamps, index));
             let position_index = clamp.or(match detection {
                 Some(&SwitchDetection::Position(position_index)) => Some(position_index),
                 _ => None,
             });
-            let command = record.command.as_ref();
+            let command = record.and_then(|it| it.command.as_ref());
             let commanded = command.and_then(|it| find_position(&it.positions, index));
             let target_index = (commanded.or(find_position(needed, index)))
                 .filter(|&it| Some(it) != position_index);
@@ -134,7 +157,8 @@ impl<'a> BlockSwitches<'a> {
     /// Returns the switch that best explains why `held_segment` is not proven (rule 33), or `None`
     /// if it is proven.
     pub fn find_unproven_switch(self) -> Option<SwitchStatus<'a>> {
-        let is_unsettled = self.record.command.is_some() || self.record.observation.is_none();
+        let is_unsettled =
+            (self.record).is_none_or(|it| it.command.is_some() || it.observation.is_none());
         let is_cause = |status: &SwitchStatus| {
             status.target.is_some() || (is_unsettled && status.state != SwitchState::Clamped)
         };
@@ -152,7 +176,7 @@ impl<'a> BlockSwitches<'a> {
 #[cfg(test)]
 mod tests {
     use vumara_authority::SwitchDetection::{Position, Trailed, Undetected};
-    use vumara_authority::{BlockId, Serial, SwitchCommand, SwitchObservation};
+    use vumara_authority::{Serial, SwitchCommand, SwitchObservation};
 
     use super::*;
 
@@ -204,7 +228,8 @@ mod tests {
             };
             let mut switches = BlockSwitches {
                 layout: &layout,
-                record: &record,
+                block: record.block,
+                record: Some(&record),
                 is_controlled: true,
                 held_segment: Some(SegmentId(2)),
             };

@@ -73,13 +73,13 @@ pub enum Arguments {
         /// Only what concerns this train
         #[arg(long, value_name = "N")]
         train: Option<u32>,
-        /// Only what concerns this block, including its sensor's reports
+        /// Only what concerns this block, including the reports of its sensor and controller
         #[arg(long, value_name = "NAME")]
         block: Option<String>,
-        /// Include the reports of every sensor
+        /// Include the reports of every sensor, and those of switch controllers that change nothing
         #[arg(long, conflicts_with_all = ["train", "block"])]
         reports: bool,
-        /// Keep running, and print each change of holdings, occupancy and restrictions. It begins with the whole state, or resumes at --from-height
+        /// Keep running, and print each change of holdings, occupancy, switches and restrictions. It begins with the whole state, or resumes at --from-height
         #[arg(long, conflicts_with_all = ["train", "block", "reports", "from", "to", "to_height", "allow_gaps"])]
         follow: bool,
     },
@@ -387,7 +387,7 @@ fn verify_certificates(
         (chain.verify_certificate(&certificate)).with_context(|| {
             format!("the certificate at index={index} is not valid in {cluster:?} at configuration_number={} (a later key replacement needs a newer changes.bin, or --log, and an earlier epoch needs --epoch)", config.number())
         })?;
-        let mut description = describe_answer(&config.roster, &certificate.answer)?;
+        let mut description = describe_answer(config, &certificate.answer)?;
         description["signers"] = certificate
             .proofs
             .iter()

@@ -105,6 +105,7 @@ fn describe_event(event: &Event) -> String {
                 dispatcher.0, train.0
             )
         }
+        EventDetail::SwitchReport { .. } => "the controller reported its switches".to_owned(),
         EventDetail::ClusterCommand { dispatcher, .. } => {
             format!("dispatcher {} changed the configuration", dispatcher.0)
         }
@@ -180,6 +181,10 @@ pub fn write_holder(output: &mut impl Write, report: &HolderReport) -> io::Resul
         BlockRecord::Disturbed => "disturbed",
     };
     writeln!(output, "  Sensor:       {sensor}")?;
+    for (name, state) in &report.switches {
+        let line = format!("  Switch:       {name}: {state}");
+        writeln!(output, "{}", vumara_layout::escape_invisible(&line))?;
+    }
     for record in &report.restrictions {
         let kind = match record.restriction {
             Restriction::Closure { .. } => "closure".to_owned(),

@@ -38,7 +38,7 @@ impl Display {
             count => ("network", format!("{count} areas of ")),
         };
         self.print_message(&format!(
-            "{} the {name} in {path}: {areas}{REPLICA_COUNT} replicas, {} trains, {} sensors\n\
+            "{} the {name} in {path}: {areas}{REPLICA_COUNT} replicas, {} trains, {} sensors, {} switch controllers\n\
              Inspect it with: vumara status --cluster {path}",
             if cluster.is_new {
                 "Created"
@@ -46,7 +46,8 @@ impl Display {
                 "Resuming"
             },
             cluster.train_count,
-            cluster.sensor_count
+            cluster.sensor_count,
+ cluster.controller_count
         ))
     }
 
@@ -106,6 +107,10 @@ impl Display {
         self.print_message(&format!(
             "  railway:  {} authorities extended, {} blocks entered, {} collisions, {} deadlocked trains",
             result.extended_count, railway.blocks_entered, railway.collision_count, railway.deadlocked_train_count
+        ))?;
+        self.print_message(&format!(
+            "  switches: {} moves, {} derailments",
+            railway.switch_move_count, railway.derailment_count
         ))?;
         if self.area_count > 1 {
             self.print_message(&format!(

@@ -101,5 +101,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
         collision_count == 0,
         "trains collided: collision_count={collision_count}"
     );
+    let derailment_count = result.railway.derailment_count;
+    ensure!(
+        derailment_count == 0,
+        "trains derailed: derailment_count={derailment_count}"
+    );
     Ok(())
 }

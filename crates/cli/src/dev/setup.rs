@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
+use vumara_authority::MAX_CONTROLLED_SWITCH_COUNT;
 use vumara_config::{
     ClusterConfig, ClusterDirectory, FormatVersion, NetworkConfig, NetworkDirectory, Visibility,
     read_toml, write_toml,
@@ -78,6 +79,8 @@ pub struct LocalRailway {
     pub directories: Vec<ClusterDirectory>,
     pub network_file: Option<PathBuf>,
     pub sensor_count: u32,
+    /// The simulated ones. Only a cluster that was created with control has any.
+    pub controller_count: u32,
     pub is_new: bool,
     pub train_count: u32,
     pub tick_interval_us: u64,
@@ -130,6 +133,12 @@ impl LocalRailway {
             directories,
             network_file: network_file.exists().then_some(network_file),
             sensor_count: clusters.iter().map(|it| it.roster.sensor_count).sum(),
+            controller_count: (clusters
+                .iter()
+                .map(ClusterConfig::initial)
+                .filter(|it| it.controls_switches))
+            .map(|it| it.list_controllers().len() as u32)
+            .sum(),
             is_new,
             dashboard_address,
             observer_addresses,
@@ -197,13 +206,15 @@ fn create_railway(
         train_count,
         layout_digest: (area_count > 1).then(|| Digest(layout.digest())),
     };
+    // Any layout that `init` accepts without control must run.
+    let controls_switches =
+        (layout.blocks()).all(|it| layout.block_switches(it).len() <= MAX_CONTROLLED_SWITCH_COUNT);
     let mut create_options = |layout| {
         let addresses = ports.reserve_replica_addresses()?;
-        Ok(InitOptions::new(
-            layout,
-            train_count + SPARE_TRAIN_COUNT,
-            addresses,
-        ))
+        Ok(InitOptions {
+            controls_switches,
+            ..InitOptions::new(layout, train_count + SPARE_TRAIN_COUNT, addresses)
+        })
     };
     let clusters = if area_count == 1 {
         vec![initialize_cluster(

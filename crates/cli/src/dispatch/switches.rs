@@ -159,7 +159,8 @@ impl Report<'_> {
     ) -> impl Iterator<Item = BlockSwitches<'b>> {
         exchange.switches.iter().map(|details| BlockSwitches {
             layout: self.get_layout(),
-            record: &details.record,
+            block: details.record.block,
+            record: Some(&details.record),
             is_controlled: details.is_controlled,
             held_segment: details.held_segment,
         })
@@ -172,7 +173,7 @@ impl Report<'_> {
     ) -> Vec<(BlockId, SwitchStatus<'b>)> {
         (self.iter_block_switches(exchange))
             .filter(|it| it.held_segment.is_some())
-            .filter_map(|it| Some((it.record.block, it.find_unproven_switch()?)))
+            .filter_map(|it| Some((it.block, it.find_unproven_switch()?)))
             .collect()
     }
 
@@ -189,7 +190,7 @@ impl Report<'_> {
             lines.extend(
                 (switches.iter_statuses())
                     .filter(|it| !is_train || (is_awaited && it.state == SwitchState::Clamped))
-                    .map(|status| describe_switch("Switch", switches.record.block, status)),
+                    .map(|status| describe_switch("Switch", switches.block, status)),
             );
         }
         lines.extend(
@@ -212,10 +213,7 @@ impl Report<'_> {
             value
         };
         result["switches"] = (self.iter_block_switches(exchange))
-            .flat_map(|it| {
-                it.iter_statuses()
-                    .map(move |status| (it.record.block, status))
-            })
+            .flat_map(|it| it.iter_statuses().map(move |status| (it.block, status)))
             .map(convert_status)
             .collect();
         result["switch_stops"] = (self.list_unproven_switches(exchange).into_iter())

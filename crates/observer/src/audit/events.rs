@@ -6,16 +6,18 @@ use serde_json::json;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use vumara_authority::{
-    BlockId, Command, CommandReply, Device, DispatcherId, Encoding, Layout, Obstacle, Outcome,
-    Request, RequestRefusal, Restriction, RestrictionId, SensorState, TrainId, TrainReply,
-    YieldOrder,
+    BlockId, Command, CommandReply, ControllerPayload, Controllers, Device, DispatcherId, Encoding,
+    Layout, Obstacle, Outcome, Request, RequestRefusal, Restriction, RestrictionId, SensorState,
+    SwitchReply, SwitchReport, TrainId, TrainReply, YieldOrder,
 };
 use vumara_change::{ClusterCommand, ClusterReply, StoredClusterCommand, is_cluster_payload};
+use vumara_config::ClusterConfig;
 use vumara_layout::{Succession, list_successors};
 use vumara_protocol::{
     Answer, BatchId, DeviceClass, DeviceRoster, Digest, Input, InputKind, REPORT_STATE_MASK,
 };
 
+use super::switches::{SwitchChange, SwitchTracker};
 use super::{AuditLog, Interval, ReplaySummary, Step};
 use crate::format_time;
 use crate::log::Label;
@@ -41,6 +43,9 @@ pub struct Event {
     /// The names of the blocks that the train no longer holds.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub released: Vec<String>,
+    /// What the input changed at switches.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub switch_changes: Vec<SwitchChange>,
     /// The digest by which a certificate names the input. Reports have none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub input_digest: Option<Digest>,
@@ -59,6 +64,14 @@ pub enum EventDetail {
         state: SensorState,
         was_occupied: bool,
         reference_height: u64,
+    },
+    /// A switch controller's report. `observation_height` dates its detections.
+    SwitchReport {
+        block: BlockId,
+        block_name: String,
+        report: SwitchReport,
+        observation_height: u64,
+        reply: SwitchReply,
     },
     /// A train opened a session, and was told what it holds.
     Session {
@@ -107,7 +120,8 @@ pub struct EventFilter {
     /// The block's reports, and the inputs that ask for, hold, release or restrict it, or that give or
     /// withdraw a permit, passage or yield order on it.
     pub block: Option<BlockId>,
-    /// Whether to include the reports of all sensors if neither `train` nor `block` is present.
+    /// Whether to include the reports of all sensors, and those of controllers that change nothing,
+    /// if neither `train` nor `block` is present.
     pub has_all_reports: bool,
 }
 
@@ -125,11 +139,13 @@ pub(super) struct EventDecoder<'a> {
     /// The block that the caller has selected. `filter` has the one with its name in `layout`.
     selected_block: Option<BlockId>,
     pub(super) roster: DeviceRoster,
+    controllers: Controllers,
     filter: EventFilter,
     held_blocks: Vec<Vec<BlockId>>,
     on_sight_blocks: Vec<OnSightBlocks>,
     restrictions: BTreeMap<RestrictionId, Restriction>,
     yield_orders: Vec<YieldOrder>,
+    pub(super) switches: SwitchTracker,
 }
 
 impl<'a> EventDecoder<'a> {
@@ -140,11 +156,13 @@ impl<'a> EventDecoder<'a> {
             successions: Vec::new(),
             selected_block: filter.block,
             roster: log.config.roster,
+            controllers: Controllers::default(),
             filter,
             held_blocks: Vec::new(),
             on_sight_blocks: Vec::new(),
             restrictions: BTreeMap::new(),
             yield_orders: Vec::new(),
+            switches: SwitchTracker::default(),
         }
     }
 
@@ -157,6 +175,7 @@ impl<'a> EventDecoder<'a> {
                 self.layout = state.configuration().layout.clone();
                 self.successions = snapshot.successions;
                 self.roster = state.chain().current().roster;
+                self.controllers = state.configuration().controllers.clone();
                 self.filter.block = (self.selected_block)
                     .map(|block| self.log.find_namesake(block, &self.layout).unwrap_or(block));
                 self.held_blocks = (snapshot.trains.iter())
@@ -178,6 +197,7 @@ impl<'a> EventDecoder<'a> {
                     (self.on_sight_blocks[passage.train.0 as usize].passages).push(passage.block);
                 }
                 self.yield_orders = snapshot.yield_orders;
+                self.switches = SwitchTracker::new(&snapshot.switches);
                 self.restrictions = (snapshot.restrictions.into_iter())
                     .map(|record| (record.id, record.restriction))
                     .collect();
@@ -211,6 +231,43 @@ impl<'a> EventDecoder<'a> {
             };
             create_event(batch, detail)
         })
+    }
+
+    fn decode_switch_report(
+        &mut self,
+        batch: BatchId,
+        block: BlockId,
+        input: &Input,
+        answer: &Answer,
+    ) -> Result<Option<Event>> {
+        if input.header.kind != InputKind::Request || answer.decision.is_empty() {
+            return Ok(None);
+        }
+        let ControllerPayload {
+            observation_height,
+            report,
+        } = ControllerPayload::decode(input.payload())?;
+        let reply = SwitchReply::decode(&answer.decision)?;
+        let switch_changes = (self.switches).record_report(&self.layout, block, &report, &reply);
+        let is_selected = match self.filter.block {
+            Some(selected) => selected == block,
+            None => self.filter.has_all_reports || !switch_changes.is_empty(),
+        };
+        Ok((is_selected && self.filter.train.is_none()).then(|| {
+            let block_name = self.layout.block_name(block).to_owned();
+            let detail = EventDetail::SwitchReport {
+                block,
+                block_name,
+                report,
+                observation_height,
+                reply,
+            };
+            Event {
+                switch_changes,
+                input_digest: Some(answer.input_digest),
+                ..create_event(batch, detail)
+            }
+        }))
     }
 
     /// Returns what an accepted `restriction` imposes: a stop order covers the successors of its
@@ -281,7 +338,7 @@ impl<'a> EventDecoder<'a> {
         input: &Input,
         answer: &Answer,
     ) -> Result<Option<Event>> {
-        let mut subjects = Subjects::default();
+        let (mut subjects, mut switch_changes) = (Subjects::default(), Vec::new());
         // The train whose blocks this input determines, and those blocks.
         let mut holding: Option<(TrainId, Vec<BlockId>)> = None;
         let detail = match self.roster.classify_device(answer.device) {
@@ -322,6 +379,11 @@ impl<'a> EventDecoder<'a> {
                     }
                 }
             }
+            Some(DeviceClass::Dispatcher(index))
+                if let Some(block) = self.controllers.find_block(DispatcherId(index)) =>
+            {
+                return self.decode_switch_report(batch, block, input, answer);
+            }
             Some(DeviceClass::Dispatcher(index)) if is_cluster_payload(&answer.decision) => {
                 EventDetail::ClusterCommand {
                     dispatcher: DispatcherId(index),
@@ -343,6 +405,9 @@ impl<'a> EventDecoder<'a> {
                 if reply == CommandReply::Applied {
                     (subjects.blocks).extend(self.withdraw_on_sight_blocks(effective_command));
                     self.follow_yield_command(effective_command, &mut subjects);
+                    switch_changes = self
+                        .switches
+                        .record_command(&self.layout, effective_command);
                 }
                 match (effective_command, &reply) {
                     (
@@ -407,6 +472,7 @@ impl<'a> EventDecoder<'a> {
         Ok(subjects.is_selected(self.filter).then(|| Event {
             granted: list_difference(after, &before),
             released: list_difference(&before, after),
+            switch_changes,
             input_digest: Some(answer.input_digest),
             ..create_event(batch, detail)
         }))
@@ -443,6 +509,7 @@ fn create_event(batch: BatchId, detail: EventDetail) -> Event {
         detail,
         granted: Vec::new(),
         released: Vec::new(),
+        switch_changes: Vec::new(),
         input_digest: None,
     }
 }
@@ -588,11 +655,17 @@ impl AuditLog {
 }
 
 /// Returns the addressee and the decoded decision of `answer`.
-pub fn describe_answer(roster: &DeviceRoster, answer: &Answer) -> Result<serde_json::Value> {
+pub fn describe_answer(config: &ClusterConfig, answer: &Answer) -> Result<serde_json::Value> {
     let decision = Some(answer.decision.as_slice()).filter(|decision| !decision.is_empty());
-    let class = (roster.classify_device(answer.device))
+    let class = (config.roster.classify_device(answer.device))
         .with_context(|| format!("device={} is not in the roster", answer.device))?;
     let mut description = match class {
+        _ if let Some(block) = config.find_controller_block(answer.device) => {
+            // The decision of an opened session is the block.
+            let decision =
+                decision.filter(|_| answer.outcome == vumara_protocol::Outcome::Executed);
+            json!({ "controller": block, "reply": decision.map(SwitchReply::decode).transpose()? })
+        }
         DeviceClass::Sensor(block) => json!({ "sensor": block }),
         DeviceClass::Train(train) => {
             json!({ "train": train, "reply": decision.map(TrainReply::decode).transpose()? })

@@ -1,4 +1,4 @@
-//! The changes of holdings, occupancy and restrictions, as lines for other systems.
+//! The changes of holdings, occupancy, switches and restrictions, as lines for other systems.
 
 use anyhow::Result;
 use serde::Serialize;
@@ -10,7 +10,7 @@ use vumara_execution::{ExecutedBatch, StateMachine};
 use vumara_protocol::BatchId;
 
 use super::events::{EventDecoder, decode_report_state};
-use super::{AuditLog, Event, EventDetail, EventFilter, Step, get_restricted_blocks};
+use super::{AuditLog, Event, EventDetail, EventFilter, Step, SwitchChange, get_restricted_blocks};
 use crate::format_time;
 
 /// The `version` of every line. Fields and kinds are added without raising it.
@@ -45,6 +45,8 @@ pub enum FeedChange {
     Release { train: TrainId, blocks: Vec<String> },
     /// A sensor has reported another state.
     Occupancy { block: String, state: SensorState },
+    /// A switch was commanded, detected or clamped.
+    Switch(SwitchChange),
     /// A restriction has begun.
     Imposed {
         id: RestrictionId,
@@ -121,6 +123,8 @@ impl<'a> Feed<'a> {
             let block = layout.block_name(block).to_owned();
             Some(FeedChange::Occupancy { block, state })
         }));
+        let switches = self.decoder.switches.describe_state(layout);
+        changes.extend(switches.into_iter().map(FeedChange::Switch));
         changes.extend(
             (snapshot.restrictions.iter())
                 .map(|record| describe_restriction(layout, record.id, &record.restriction)),
@@ -166,6 +170,7 @@ impl<'a> Feed<'a> {
     }
 
     fn add_changes(&self, layout: &Layout, event: Event, changes: &mut Vec<FeedChange>) {
+        changes.extend(event.switch_changes.into_iter().map(FeedChange::Switch));
         let train = match &event.detail {
             EventDetail::Request { train, .. } => *train,
             EventDetail::Command { command, reply, .. } => {

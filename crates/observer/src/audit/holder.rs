@@ -22,6 +22,7 @@ use super::events::{EventDecoder, get_restricted_blocks};
 use super::{AuditLog, Event, EventDetail, EventFilter, Interval, ReplaySummary};
 use crate::format_time;
 use crate::log::SegmentReader;
+use crate::switches::BlockSwitches;
 
 /// The state of a block after a batch, and the inputs that led to it.
 #[derive(Clone, Debug, Serialize)]
@@ -42,6 +43,9 @@ pub struct HolderReport {
     pub passage: Option<Passage>,
     /// The block's newest report.
     pub sensor: BlockRecord,
+    /// The name of each of its switches, with a description of its state.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub switches: Vec<(String, String)>,
     /// The restrictions that listed the block.
     pub restrictions: Vec<RestrictionRecord>,
     /// Their reasons, by identifier.
@@ -159,6 +163,9 @@ impl AuditLog {
             (snapshot.restrictions.iter())
                 .filter(|record| get_restricted_blocks(&record.restriction).contains(&block))
         };
+        let is_controlled = state.configuration().controls_switches;
+        let switches =
+            BlockSwitches::from_snapshot(layout, &snapshot, block, holder, is_controlled);
         let mut report = HolderReport {
             block_name: layout.block_name(block).to_owned(),
             batch: summary.last_batch,
@@ -173,6 +180,9 @@ impl AuditLog {
             passage: (snapshot.passages.iter().copied())
                 .find(|passage| (Some(passage.train), passage.block) == (holder, block)),
             sensor: snapshot.blocks[block.0 as usize],
+            switches: (switches.iter_statuses())
+                .map(|it| (it.name.to_owned(), it.to_string()))
+                .collect(),
             restrictions: restrictions().cloned().collect(),
             reasons: restrictions()
                 .filter_map(|record| {

@@ -14,6 +14,7 @@ mod follow;
 mod holder;
 mod interval;
 mod successors;
+mod switches;
 mod tail;
 mod timeline;
 
@@ -33,6 +34,7 @@ pub use feed::{FEED_VERSION, FeedChange, FeedLine};
 pub use follow::FeedStart;
 pub use holder::HolderReport;
 pub use interval::{Interval, UNCERTAIN_TIME_ADVICE};
+pub use switches::{SwitchChange, SwitchEvent};
 pub use tail::LogTail;
 
 use self::successors::Successors;

@@ -8,9 +8,9 @@ use vumara_authority::DispatcherId;
 use vumara_config::{
     AreaEntry, ClusterConfig, ClusterDirectory, ConfigError, NetworkListing, read_device_keys,
 };
-use vumara_protocol::{DeviceClass, DeviceKeys};
+use vumara_protocol::DeviceKeys;
 
-use crate::console::ConsoleArguments;
+use crate::console::{ConsoleArguments, find_dispatcher};
 use crate::dispatch::action::Action;
 use crate::dispatch::configuration::KnownConfiguration;
 
@@ -109,13 +109,9 @@ fn identify_dispatcher(
     path: PathBuf,
     keys: &[DeviceKeys],
 ) -> Credentials {
-    let find_dispatcher = |keys: &DeviceKeys| match config?.roster.classify_device(keys.device)? {
-        DeviceClass::Dispatcher(index) => Some(DispatcherId(index)),
-        _ => None,
-    };
     // `--dispatcher` is an index in the home area, and a guest has another.
     let (selected_index, dispatcher) = match keys {
-        [keys] => (None, find_dispatcher(keys)),
+        [keys] => (None, config.and_then(|it| find_dispatcher(it, keys.device))),
         _ => (console.dispatcher, console.dispatcher.map(DispatcherId)),
     };
     Credentials {

@@ -59,19 +59,15 @@ impl Frame {
             .collect()
     }
 
-    fn inspect_switches<T>(&self, block: BlockId, inspect: impl FnOnce(BlockSwitches) -> T) -> T {
-        let (records, empty_record) = (&self.snapshot.switches, SwitchRecord::new(block));
-        let index = records.binary_search_by_key(&block, |it| it.block);
-        let held_segment = self.holders[block.index()].and_then(|holder| {
-            let path = &self.snapshot.trains[holder.train.0 as usize].path;
-            (self.layout.block_segments(block)).find(|it| path.contains(it))
-        });
-        inspect(BlockSwitches {
-            layout: &self.layout,
-            record: index.map_or(&empty_record, |index| &records[index]),
-            is_controlled: self.controls_switches,
-            held_segment,
-        })
+    fn get_switches(&self, block: BlockId) -> BlockSwitches<'_> {
+        let holder = self.holders[block.index()].map(|it| it.train);
+        BlockSwitches::from_snapshot(
+            &self.layout,
+            &self.snapshot,
+            block,
+            holder,
+            self.controls_switches,
+        )
     }
 
     fn find_switch_alarm(&self, block: BlockId, state: SwitchState) -> Option<Alarm> {
@@ -102,17 +98,14 @@ impl Frame {
         summary.link_flags = vec![0; self.layout.segment_count() as usize / 2];
         for block in self.layout.iter_live_blocks() {
             if !self.layout.block_switches(block).is_empty() {
-                self.inspect_switches(block, |switches| self.add_block(&mut summary, switches));
+                self.add_block(&mut summary, block);
             }
         }
         summary
     }
 
-    fn add_block(&self, summary: &mut SwitchSummary, switches: BlockSwitches<'_>) {
-        let (block, statuses) = (
-            switches.record.block,
-            Vec::from_iter(switches.iter_statuses()),
-        );
+    fn add_block(&self, summary: &mut SwitchSummary, block: BlockId) {
+        let statuses = Vec::from_iter(self.get_switches(block).iter_statuses());
         let alarms = (statuses.iter()).filter_map(|it| self.find_switch_alarm(block, it.state));
         let clamped_count = alarms
             .clone()
@@ -146,9 +139,10 @@ impl Frame {
     }
 
     pub(super) fn describe_switches(&self, block: BlockId) -> Value {
-        self.inspect_switches(block, |it| {
-            it.iter_statuses().map(describe_status).collect()
-        })
+        self.get_switches(block)
+            .iter_statuses()
+            .map(describe_status)
+            .collect()
     }
 
     /// Returns the switch for which a reply stops the holder of `block`, unless a stop order does.
@@ -160,10 +154,12 @@ impl Frame {
             matches!(record.restriction, Restriction::StopBlocks { .. })
                 && (get_restricted_blocks(&record.restriction).binary_search(&block)).is_ok()
         });
-        let describe_cause = |it: BlockSwitches| it.find_unproven_switch().map(describe_status);
         (!has_stop_order).then(|| Reason::Switch {
             block,
-            switch: self.inspect_switches(block, describe_cause),
+            switch: self
+                .get_switches(block)
+                .find_unproven_switch()
+                .map(describe_status),
         })
     }
 }
