@@ -1,4 +1,4 @@
-"""Real upgrades and recoveries under load, each judged by the harness's checker and by this one."""
+"""Real upgrades, recoveries and switches under load, each judged by both checkers."""
 
 import json
 import os
@@ -29,6 +29,22 @@ SHORT_FENCES = """
 report_max_age_ms = 6000
 permission_lifetime_ms = 5000
 removal_wait_ms = 6000
+"""
+SWITCH_SCENARIO = """
+duration_s = 3
+drain_s = 120
+[load]
+switch_failure_interval_ms = 500
+[railway]
+train_count = 20
+motion_speedup = 30
+control_switches = true
+[[faults]]
+kind = "wrong_replies"
+replicas = [0, 1]
+at_s = 0.5
+duration_s = 2
+until = { switch_move_count = 20, repaired_switch_count = 1 }
 """
 NO_DEADLINE_US = 3_600_000_000
 
@@ -150,3 +166,21 @@ def test_one_area_upgrades_while_its_neighbour_recovers(
     for area in range(2):
         path = tmp_path / f"history.area-{area}.jsonl"
         assert list_broken_promises(path, has_operators=True) == []
+
+
+def test_controlled_switches_keep_every_promise_until_the_layout_is_misstated(
+    tmp_path: Path,
+) -> None:
+    (tmp_path / "scenario.toml").write_text(SWITCH_SCENARIO)
+    report = run_harness(tmp_path, "run", "scenario.toml", "--work-directory=.")
+    path = tmp_path / "history.jsonl"
+    assert report["violations"] == []
+    assert list_broken_promises(path) == []
+
+    # As if every train had been permitted over switches in the other position.
+    lines = [json.loads(line) for line in path.read_text().splitlines()]
+    for segment in (each for line in lines for each in line.get("segments", ())):
+        for pair in segment.get("switch_positions", ()):
+            pair[1] = 1 - pair[1]
+    path.write_text("".join(json.dumps(line) + "\n" for line in lines))
+    assert "rules" in list_broken_promises(path)

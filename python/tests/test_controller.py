@@ -196,19 +196,13 @@ def test_3_notifications_repeat_only_a_recent_observation(controller, clock):
     assert get_report(controller).observation_height == 20
 
 
-@pytest.mark.parametrize(
-    ("detections", "is_sent"), [(NORMAL, False), (REVERSE, True), ((Trailed(),) * 2, True)]
-)
-def test_observation_before_a_session_is_never_dated(controller, detections, is_sent):
-    certify_input(controller, IDLE, height=11)
-    controller.reopen_session()
-    controller.report_detections(detections)
+def test_observation_before_a_session_is_never_sent(controller):
+    controller.replace_keys(controller.keys)
+    controller.report_detections(REVERSE)
     open_session(controller, height=20)
-    assert controller.is_waiting == is_sent
-    if is_sent:
-        assert get_report(controller) == SwitchReport(0, detections, None)
-    controller.report_detections(detections)
-    assert get_report(controller) == SwitchReport(20, detections, None)
+    assert notify_controller(controller, range(3), 21) is None
+    controller.report_detections(NORMAL)
+    assert get_report(controller) == SwitchReport(21, NORMAL, None)
 
 
 def test_running_command_ends_in_a_later_epoch(controller):
@@ -216,6 +210,7 @@ def test_running_command_ends_in_a_later_epoch(controller):
     controller.take_command()
     controller.begin_epoch(dataclasses.replace(CLUSTER, epoch=2))
     open_session(controller, height=12, epoch=2)
+    controller.report_detections(NORMAL)
     repeated = create_command(6, epoch=2)
     certify_input(controller, encode_execute(repeated), height=13, epoch=2)
     assert controller.take_command() is None

@@ -51,8 +51,6 @@ class _Observation:
     executed_serial: Serial | None
     observed_ms: int
     reference_height: int
-    is_expired: bool
-    """Another process may have moved a switch since, so no height may date it."""
 
     def has_same_contents(self, other: "_Observation") -> bool:
         return (self.detections, self.executed_serial) == (other.detections, other.executed_serial)
@@ -90,11 +88,9 @@ class Controller(Device):
         """The command that `take_command` has returned, until `finish_command`."""
         self._executed_serial: Serial | None = None
         self._offer: _Offer | None = None
-        # The newest observation, the newest one that this session has sent, and the newest one
-        # with a certified answer.
+        # The newest observation of this session, and the newest one that was sent.
         self._observation: _Observation | None = None
         self._reported: _Observation | None = None
-        self._acknowledged: _Observation | None = None
         # The `observation_height` of the newest report that was sent.
         self._reported_height = 0
         super().__init__(context, keys)
@@ -104,7 +100,8 @@ class Controller(Device):
 
         Call this on each change, and several times per report interval. A change is sent at once,
         and otherwise one report per interval. Trains stop if the calls do. The switches of
-        `running_command` are reported in no position, since they may unlock at any time.
+        `running_command` are reported in no position, since they may unlock at any time. A call
+        while a session opens is ignored.
         """
         self._record_observation(_check_detections(detections))
 
@@ -163,35 +160,25 @@ class Controller(Device):
         )
 
     def _record_observation(self, detections: tuple[SwitchDetection, ...]) -> None:
-        self._observation = _Observation(
-            self._mask_detections(detections),
-            self._executed_serial,
-            self._clock(),
-            self._get_newest_height(),
-            is_expired=not self.is_open,
-        )
-        self._send_observation()
+        """Ignore `detections` until the session is open, since another process may have it."""
+        if self.is_open:
+            masked, height = self._mask_detections(detections), self._get_newest_height()
+            self._observation = _Observation(masked, self._executed_serial, self._clock(), height)
+            self._send_observation()
 
     def _is_current(self, observation: _Observation) -> bool:
-        return self._may_date_observation(observation.observed_ms) and not observation.is_expired
+        return self._may_date_observation(observation.observed_ms)
 
     def _is_due(self, observation: _Observation) -> bool:
         reported = self._reported
-        if reported is None:
-            # An undated report stops trains, so it is sent only if it has a failure or a change.
-            has_failure = not all(isinstance(each, Position) for each in observation.detections)
-            is_changed = not observation.has_same_contents(self._acknowledged or observation)
-            return has_failure or is_changed or not observation.is_expired
-        if not observation.has_same_contents(reported):
+        if reported is None or not observation.has_same_contents(reported):
             return True
-        if reported.is_expired:
-            return not observation.is_expired
         is_awaited = self.pending is not None and self._is_current(reported)
         age_ms = observation.observed_ms - reported.observed_ms
         return age_ms >= self.cluster.report_interval_ms and not is_awaited and not self._offer
 
     def _send_observation(self) -> None:
-        if self.is_open and self._observation and self._is_due(self._observation):
+        if self._observation and self._is_due(self._observation):
             self._submit_observation(self._observation)
 
     def _submit_observation(self, observation: _Observation) -> None:
@@ -202,7 +189,7 @@ class Controller(Device):
     def _repeat_if_notified(self) -> None:
         """Report again if the answer is outdated, or if its command has expired untaken."""
         observation, now_ms = self._observation, self._clock()
-        if self.pending or not self.is_open or not (observation and self._is_current(observation)):
+        if self.pending or not (observation and self._is_current(observation)):
             return
         if self._offer:
             is_outdated = now_ms >= self._offer.expires_ms
@@ -214,10 +201,8 @@ class Controller(Device):
     def _prepare_header(self, now_ms: int) -> tuple[int, int]:
         observation = self._reported
         assert observation is not None
-        if self._is_current(observation):
-            height = self._get_newest_height()
-        else:
-            height = 0 if observation.is_expired else observation.reference_height
+        is_current = self._is_current(observation)
+        height = self._get_newest_height() if is_current else observation.reference_height
         self._reported_height = height
         report = SwitchReport(height, observation.detections, observation.executed_serial)
         self._payload = encode_value(SwitchReport, report)
@@ -228,10 +213,9 @@ class Controller(Device):
         super()._send_deferred()
 
     def _send_open(self) -> None:
-        """Expire the observation, since another process may have the session until it reopens."""
         super()._send_open()
-        self._offer, self._reported, self._reported_height = None, None, 0
-        self._observation = self._observation and replace(self._observation, is_expired=True)
+        self._offer = self._observation = self._reported = None
+        self._reported_height = 0
 
     def _handle_session_end(self) -> None:
         self._offer = None
@@ -240,9 +224,7 @@ class Controller(Device):
         if answered.input.kind is InputKind.OPEN:
             if len(answer.decision) == 4:
                 self.block = decode_value(U32, answer.decision)
-            self._send_observation()
             return
-        self._acknowledged = self._reported
         self.reply = reply = decode_value(SwitchReply, answer.decision)
         if isinstance(reply, Execute) and self._may_begin(reply.command.serial):
             self._offer = _Offer(reply.command, answered.first_sent_ms + COMMAND_LIFETIME_MS)
