@@ -154,3 +154,4 @@ No second reader has checked these yet. [The causes](flaky-tests.md) are listed 
 | `test_an_observer_follows_to_another_release_*`, `test_a_client_follows_changes_and_rotates_its_keys` | **Changed assertions:** a request after the changes is repeated, with the sensors' reports, until it is granted. | They no longer require the first request to succeed on reports from the test's start, which expire after 60 s. `test_a_train_keeps_its_session_*` still does. |
 | Every user of `run_vumara` in `cli/tests/support` and `test_changes.py` | A console without `--timeout-s` waits 60 s or 120 s instead of 10 s. | The assertions are unchanged. The default was an incidental limit on speed, which the simulator tests in virtual time. |
 | `run_final_checks` in `simulator/src/areas/schedule.rs` | After it restarts a train, the 6 s timeout of the last availability check begins at the end of that train's withholding (rule 23), instead of 2 s after the restart. | **Later** by that withholding. Seeds 4000700040, 4000700094 and 4000700182 failed although the service kept the rule. |
+| Both tests of `harness/tests/machines.rs` | The measurement starts 28 s or 56 s after the processes instead of 15 s. | The assertions, the schedule and the load are unchanged. |

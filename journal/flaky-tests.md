@@ -14,6 +14,7 @@
 | `console_and_audit_continue_*` | By reading. No log of the failure remained. | After a stall an observer disputes times, and a query by time then includes those batches. | The test accepts what is marked as disputed. |
 | `test_an_observer_follows_to_another_release_*` | It failed after 95 s, at a load average of 200. | Its sensors reported once, and a report expires after 60 s. | It repeats the reports. |
 | `an_upgraded_cluster_recovers_*` | On 2 cores that compilers shared, ordering stalled for 10 s. | The console's default `--timeout-s` of 10 | The tests' consoles wait for 60 s or more. |
+| `shares_of_a_network_merge_*` | On 2 cores that compilers shared, start-up took 30 s. | The machines' common start was 15 s ahead. | 4 s for each replica |
 
 ## Load in CI
 

@@ -19,7 +19,8 @@ fn initialize_files(workspace: &Workspace, options: &str) {
 
 /// Runs `replica_count` replica machines and 2 load machines.
 fn run_machines(workspace: &Workspace, replica_count: usize, options: &str) -> Vec<Output> {
-    let start_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 15;
+    // Start-up must end by then. 14 replicas on 2 busy cores have needed 30 s.
+    let start_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 4 * replica_count as u64;
     let hosts = vec!["127.0.0.1"; replica_count].join(",");
     let machines = Vec::from_iter((0..replica_count + 2).map(|index| {
         let arguments = format!(
