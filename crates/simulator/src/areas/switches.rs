@@ -2,7 +2,7 @@
 
 use super::line::{AREA_BLOCK_COUNT, get_area, get_position};
 use super::process::derive_keys;
-use super::{CONSOLE_INDEX, Railway, STEP_US, get_gateway_index};
+use super::{CONSOLE_INDEX, FIRST_GATEWAY_INDEX, Railway, STEP_US, get_gateway_index};
 use crate::switches::Controller;
 use crate::{MILLISECOND, Micros};
 use vumara_authority::BlockId;
@@ -38,6 +38,8 @@ impl Railway {
         if self.switches.is_empty() {
             return;
         }
+        // A controller's check must know every answer that its client has.
+        (FIRST_GATEWAY_INDEX..CONSOLE_INDEX).for_each(|index| self.handle_events(index));
         self.switches.run_staff(self.now);
         let restarting =
             (self.switches).draw_failing_position((RESTART_INTERVAL_US / STEP_US) as u32);

@@ -112,6 +112,10 @@ impl Scheduler {
             is_controlled: seed % FIRST_SWITCH_SEED < FIRST_CHANGE_SEED || !seed.is_multiple_of(3),
             ..switches
         });
+        if switches.is_some() && !seed.is_multiple_of(7) {
+            // Switches take seconds, and a seed's cost is proportional to its ticks.
+            config.settings.min_tick_interval_us = 16 * MILLISECOND;
+        }
         Self::with_simulation(Simulation::new(config).omit_serials(), seed, random)
     }
 
