@@ -1,6 +1,6 @@
 # The voted rules of switches
 
-Rules 31 to 34 are in all four implementations, the model and the monitor. No cluster can turn control on: controllers have no identifiers, inputs or clients.
+Rules 31 to 34 are in all four implementations, the model and the monitor.
 
 ## Decisions
 
@@ -11,26 +11,23 @@ All were made on paper.
 | What a controller drives | One switch; all of a block | A block. The block is the lock, so one serial and one report prove a route, and a controller retires with its block. |
 | How a train learns of an unproven switch | A new field; `Unknown`; `is_stopped` | `is_stopped`. Released clients obey it, also on sight and inside the block. |
 | When a command ends | When the position is detected; when the controller says that it has ended | The latter, once. Otherwise a switch that loses its detection, or a restarted controller, would get the command again under a permitted train. |
-| A registration on a block with a pending command | Delete it; replace it by one without positions | Replace it. The deleted command could still be moving the switch. |
+| A registration on a block with a pending command | Delete it; replace it by one without positions; remove its positions | Remove them, as a clamp and a release do. A deleted command could still be moving the switch, and a new serial would make the order of releases matter. |
 | A clamp in the other position | A new obstacle; `Held` by a reserved train number | The latter, like a recall, so released clients decode it. |
 | A clamp | A restriction; its own record | Its own. One dispatcher imposes a restriction, and a clamp permits. |
 | Turning control off | By a change; never | Never. A command in transit could move a switch that no longer needs a proof. |
 
-The rules assume that a block keeps its switches until it is retired. Layout changes do not enforce that yet.
-
-The link's three device counts and the 2-bit input kind cannot grow. A controller could take an identifier of the dispatchers' class, with its role in the configuration as a guest has, and send requests.
-Keys, revocation and recovery would then need no change.
-
 ## What the implementers' readings found
 
-The first four need a change of the rules before control can be turned on.
+Each implementer read the rules for a counterexample. The first five cases changed them.
 
-| Case | Proposed rule |
+| Case | Rule |
 |---|---|
 | A delayed confirmation of a clamp arrives after that clamp was removed, while the switch moves. In a block with one switch, the clamp proves the route. | A `ClampSwitch` that takes effect deletes all proposals of `ClampSwitch` for its switch. |
 | An observation that contradicts a clamp stops trains only until it expires. | Such an observation deletes the clamp. |
-| A deferred command of an extension outlasts the release, and later moves the switch inside a closure. | A release replaces a pending command by one without positions. |
+| A deferred command of an extension outlasts the release, and later moves the switch inside a closure. | A release removes the pending command's positions. |
 | A passage or handover into an occupied block without an observation gets a command that stays deferred, although the switch lies right. | If the report shows all its positions, the reply carries the command without them. |
 | A recovery with lost answers deletes clamps that are still in place. | `recover` lists them, so that dispatchers repeat them under the hold. |
 | A clamped switch that reports `Trailed` counts as proven. | None. A trailed switch is the usual reason for a clamp. |
 | A train that restarts before its switch has moved waits for the withholding, and a jam gets no retry while the block is held. | None. The train can release the block, or staff can clamp. |
+
+A reading of the device layer found one more. Controllers have dispatchers' identifiers, and rule 14 counted them, so a single dispatcher could never have lifted a recovery's stop.
