@@ -12,11 +12,12 @@ with atheris.instrument_imports(include=["vumara"]):
     from vumara import Cluster, ConfigError, EncodingError, chain, config, wire
     from vumara.borsh import decode_value, encode_value
     from vumara.commands import Command, CommandReply
+    from vumara.controller import SwitchReply
     from vumara.movement import Request, TrainReply
 
 FUZZ_DIRECTORY = Path(__file__).parent
 CLUSTER_FILE = FUZZ_DIRECTORY / "../crates/cli/tests/fixtures/format-1/cluster.toml"
-SCHEMAS = (TrainReply, CommandReply, Request, Command)
+SCHEMAS = (TrainReply, CommandReply, Request, Command, SwitchReply)
 FRAME_SELECTOR, CLUSTER_SELECTOR, KEY_SELECTOR = range(len(SCHEMAS), len(SCHEMAS) + 3)
 OPEN = wire.Input(0, 0, wire.InputKind.OPEN, 0, 0, 0, 0)
 

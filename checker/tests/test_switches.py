@@ -27,9 +27,11 @@ from .builder import (
     encode_reply,
     encode_u32,
 )
+from .test_changes import FIRST_ADDED_DEVICE, apply_change
 from .test_epochs import recover
 
 CONTROLLER = FIRST_DISPATCHER + 2
+ADDED_CONTROLLER = FIRST_ADDED_DEVICE + 2
 RIGHT, WRONG, UNDETECTED, TRAILED = b"\x00\x00\x00", b"\x00\x01\x00", b"\x01", b"\x02"
 IDLE, DEFERRED, MISMATCH = b"\x00", b"\x02", b"\x03"
 FIRST = encode_held_block(0, OCCUPIED)
@@ -62,11 +64,12 @@ def report_switches(
     executed_number: int | None = None,
     reference_height: int = 1,
     observation_height: int | None = None,
+    device: int = CONTROLLER,
 ) -> None:
     serial = b"\x00" if executed_number is None else struct.pack("<BIQ", 1, 0, executed_number)
     height = history.height if observation_height is None else observation_height
     payload = struct.pack("<QI", height, 2) + detection + RIGHT + serial
-    sent = history.send_input(CONTROLLER, "request", payload=payload)
+    sent = history.send_input(device, "request", payload=payload)
     sent["reference_height"] = reference_height
     if reply is not None:
         history.answer_input(sent, reply)
@@ -100,6 +103,27 @@ def show_switches(history: HistoryBuilder, detection: bytes, command: bytes | No
     history.send_command(b"\x1a" + encode_u32(1), b"\x10" + record + b"\x01")
 
 
+def add_switches(history: HistoryBuilder) -> None:
+    history.blocks[1]["switch_position_counts"] = [2, 2]
+    for segment in history.blocks[1]["segments"]:
+        segment["switch_positions"] = [[0, 0]]
+
+
+def build_started() -> HistoryBuilder:
+    """A change starts the control while the train is permitted over the switch."""
+    history = build_railway()
+    add_switches(history)
+    request_switch_block(history, is_stopped=False)
+    apply_change(history, device_counts=[BLOCK_COUNT, TRAIN_COUNT, 3])
+    controller = [2, 1]
+    history.header_overrides["changes"][0] |= {
+        "controls_switches": True,
+        "controllers": [controller],
+    }
+    history.open_session(ADDED_CONTROLLER, encode_u32(1))
+    return history
+
+
 def build_idle() -> HistoryBuilder:
     """The switch lies in the wrong position."""
     history = build_railway()
@@ -109,9 +133,7 @@ def build_idle() -> HistoryBuilder:
         "controls_switches": True,
         "controllers": [[2, 1]],
     }
-    history.blocks[1]["switch_position_counts"] = [2, 2]
-    for segment in history.blocks[1]["segments"]:
-        segment["switch_positions"] = [[0, 0]]
+    add_switches(history)
     history.open_session(CONTROLLER, encode_u32(1))
     report_switches(history, WRONG, IDLE)
     return history
@@ -199,6 +221,11 @@ def meet_clamp(it: HistoryBuilder) -> None:
 CASES: dict[str, tuple[Callable[[], HistoryBuilder], Script, Script, Script, str]] = {
     "wrong position": (build_idle, do_nothing, answer_move(True), answer_move(False), "rules"),
     "proven": (build_proven, do_nothing, answer_move(False), answer_move(True), "justification"),
+    "started control": (build_started, do_nothing, answer_move(True), answer_move(False), "rules"),
+    "added controller": (
+        build_started, answer_report(RIGHT, IDLE, device=ADDED_CONTROLLER),
+        answer_move(False), answer_move(True), "justification",
+    ),
     "unfinished command": (
         build_moving, answer_report(RIGHT, encode_execute(5)),
         answer_move(True), answer_move(False), "rules",
