@@ -338,7 +338,8 @@ class TrainModel(DeviceModel):
             described = replace(held[block.segment // 2], segment=block.segment)
             if (block.detection, described.detection) == (Detection.CLEAR, Detection.UNKNOWN):
                 described = replace(described, detection=Detection.CLEAR)
-            self.blocks[index] = described
+            is_stopped = block.is_stopped or described.is_stopped
+            self.blocks[index] = replace(described, is_stopped=is_stopped)
         unknown_links = {link for link in held if held[link].detection is Detection.UNKNOWN}
         retained_links = self.sight_links & unknown_links
         self.record_sight(self.blocks)

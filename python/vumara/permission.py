@@ -228,7 +228,8 @@ def _restrict_block(usable: _UsableBlock, newer: HeldBlock, is_unconfirmed: bool
 def _update_block(usable: _UsableBlock, described: HeldBlock) -> _UsableBlock:
     """An open shows no block as clear, so a block stays as clear as the last request showed it.
 
-    A hidden `CLEAR` also hides a permit, so an unknown block stays on sight.
+    A hidden `CLEAR` also hides a permit, so an unknown block stays on sight. An open proves no
+    switch report fresh, so a stopped block stays stopped.
     """
     previous, is_unknown = usable.state, described.detection is Detection.UNKNOWN
     is_hidden = is_unknown and previous.detection is Detection.CLEAR
@@ -236,6 +237,7 @@ def _update_block(usable: _UsableBlock, described: HeldBlock) -> _UsableBlock:
         described,
         segment=previous.segment,
         detection=Detection.CLEAR if is_hidden else described.detection,
+        is_stopped=described.is_stopped or previous.is_stopped,
         is_on_sight=described.is_on_sight or (is_unknown and previous.is_on_sight),
     )
     is_admitted = state.detection is Detection.CLEAR or described.is_on_sight

@@ -287,7 +287,8 @@ impl Permission {
     ///
     /// It shows no block as clear, so a block stays as clear as the last request's reply showed it:
     /// the train could have relied on that just as long without the open. A hidden `Clear` also hides a
-    /// permit, so an `Unknown` block stays on sight.
+    /// permit, so an `Unknown` block stays on sight. It proves no switch report fresh, so a stopped block
+    /// stays stopped.
     pub(crate) fn adopt_description(&mut self, reply: TrainReply) {
         let update_block = |relied: &HeldBlock| {
             let held = find_block(&reply.authority, relied.segment)?;
@@ -298,6 +299,7 @@ impl Permission {
             let held = HeldBlock {
                 segment: relied.segment,
                 detection,
+                is_stopped: held.is_stopped || relied.is_stopped,
                 is_on_sight: held.is_on_sight
                     || (relied.is_on_sight && held.detection == Detection::Unknown),
                 ..*held

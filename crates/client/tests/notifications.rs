@@ -396,3 +396,28 @@ fn notified_height_dates_no_request() {
     mock.request_path(train, &[0]);
     assert_eq!(mock.get_last_input().header.reference_height, u64::MAX);
 }
+
+#[test]
+fn stop_before_a_switch_ends_with_the_notified_proof_and_not_with_an_open() {
+    let (path, proven) = ([0, 2], create_grant(&[0, 2]));
+    let mut unproven = proven.clone();
+    unproven.authority[1].is_stopped = true;
+    let (mut mock, train) = start_train_with(&create_move(&path), &unproven);
+    assert_eq!(count_permitted(&mock, train), 1);
+    let repetition = notify(&mut mock, &CORRECT, TRAIN, 21).remove(0);
+    answer_request(&mut mock, &repetition, &proven, 22);
+    assert_eq!(count_permitted(&mock, train), 2);
+
+    let (mut mock, train) = start_train_with(&create_move(&path), &unproven);
+    let keys = derive_keys(TRAIN.0, 1);
+    (mock
+        .client
+        .replace_keys(mock.now, DeviceHandle::Train(train), keys))
+    .unwrap();
+    mock.state_session(0);
+    mock.answer_last_input(&TrainReply {
+        outcome: Outcome::Described,
+        ..proven
+    });
+    assert_eq!(count_permitted(&mock, train), 1);
+}

@@ -6,7 +6,7 @@ use vumara_authority::{Outcome, RequestRefusal};
 use vumara_client::{
     Client, NetworkClient, NetworkRequest, NetworkTrainClient, Transport, read_monotonic_us,
 };
-use vumara_layout::{AreaId, SegmentId};
+use vumara_layout::{AreaId, BlockId, SegmentId};
 
 use crate::network::{RunningNetwork, create_line};
 use crate::support::{TIMEOUT, wait_until};
@@ -16,7 +16,12 @@ use crate::train::{Train, run_to_ends};
 fn path_runs_through_three_areas_and_returns_to_the_first() {
     let network = RunningNetwork::start(&create_line(&[0, 0, 1, 2, 2, 0, 0]), 1);
     let mut train = Train::register(&network, 0, 1, 0..=7, 0b1001001);
-    train.wait_for_permission_end(Some(7));
+    let layout = network.config.network.area_layout(AreaId(0));
+    let expected_m = 7.0 * f64::from(layout.block_length_m(BlockId(0))) - 10.0;
+    wait_until("the permission spans all 7 blocks", || {
+        train.wait_for_permission_end(Some(7));
+        (train.client).get_permitted_distance_m(|it| it == train.route[0], 10.0) == expected_m
+    });
     assert_eq!(network.count_held_blocks(0), [4, 1, 2]);
     run_to_ends(&network, std::slice::from_mut(&mut train));
     train.wait_for_holdings(&network, &[1, 0, 0]);
