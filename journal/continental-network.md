@@ -75,3 +75,16 @@ of its open, made a snapshot 21 MB instead of 6 MB, and its thread about 1.7 tim
 
 On a quiet machine, commit `464f67ea` ran 272 trains for 600 s with line speeds, once: 10,717 km and 239 crossings in 3 areas, against 10,779 km in one, on other found routes. Neither had a violation, a collision,
 a deadlock or a wait over 56 ms. Three earlier attempts shared their machine with builds or other benchmarks, and the load generator's lag made them invalid.
+
+## The second series
+
+### Questions and method, written before the runs
+
+1. Does row 5 hold in 3 runs of 3 on machines with little steal, and do its long waits coincide with pauses of a machine?
+2. Does row 6 hold with smaller snapshots and a load generator that keeps its schedule?
+3. Do restarts on disks of 50 operations a second still cause waits of seconds? Only a hypervisor's limit covers every operation of a start.
+
+The first two need the cluster above, with 6 cores per load machine. The third needs 7 more machines and 3 for its load, during the runs of the first.
+
+**Selection of machines.** Each group of like machines in a site starts with spares. All run a half load on every core for 25 s. Those with the most steal are then given back, as many as there are spares, and the
+others get their replicas in the order of their numbers. None is replaced later unless it is lost. Each row then has 3 runs, with the seeds 511 to 513 and 611 to 613. A real-time thread on each core logs when it wakes over 20 ms late.
