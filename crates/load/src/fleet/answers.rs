@@ -40,13 +40,8 @@ impl Application for Fleet {
     /// The clock is read after the answers were verified and before the inputs are written.
     fn process_events(&mut self) {
         // Acknowledgements come in random order of memory. This loop overlaps their cache misses.
-        if let Clients::Cluster(client) = &self.client {
-            for event in client.iter_events() {
-                if let Event::Acknowledged { sensor, .. } = event {
-                    prefetch_item(&self.sensors, sensor.0 as usize);
-                }
-            }
-        }
+        (self.client)
+            .visit_acknowledged_sensors(|sensor| prefetch_item(&self.sensors, sensor.0 as usize));
         let mut clock = None;
         while let Some((area, event)) = self.client.poll_event() {
             self.handle_event(*clock.get_or_insert_with(read_monotonic_us), area, event);

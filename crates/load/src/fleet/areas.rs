@@ -141,6 +141,20 @@ impl AreaClients {
         (self.client.get_area_client_mut(area), handle)
     }
 
+    pub(super) fn prefetch_sensor(&self, sensor: SensorHandle) {
+        let (area, handle) = self.sensors[sensor.0 as usize];
+        self.client.get_area_client(area).prefetch_sensor(handle);
+    }
+
+    pub(super) fn visit_acknowledged_sensors(&mut self, visit: impl Fn(SensorHandle)) {
+        self.collect_events();
+        for NetworkEvent { area, event, .. } in &self.events {
+            if let Event::Acknowledged { sensor, .. } = event {
+                visit(self.fleet_sensors[area.index()][sensor.0 as usize]);
+            }
+        }
+    }
+
     pub(super) fn open_session(&mut self, now: Micros, device: DeviceHandle) {
         if let DeviceHandle::Sensor(sensor) = device {
             let (client, handle) = self.get_sensor(sensor);

@@ -197,8 +197,24 @@ impl Clients {
 
     #[inline]
     pub(super) fn prefetch_sensor(&self, sensor: SensorHandle) {
-        if let Self::Cluster(client) = self {
-            client.prefetch_sensor(sensor);
+        match self {
+            Self::Cluster(client) => client.prefetch_sensor(sensor),
+            Self::Network(areas) => areas.prefetch_sensor(sensor),
+        }
+    }
+
+    /// Calls `visit` with the sensor of each acknowledgement that [`Self::poll_event`] will return.
+    #[inline]
+    pub(super) fn visit_acknowledged_sensors(&mut self, visit: impl Fn(SensorHandle)) {
+        match self {
+            Self::Cluster(client) => {
+                for event in client.iter_events() {
+                    if let Event::Acknowledged { sensor, .. } = event {
+                        visit(*sensor);
+                    }
+                }
+            }
+            Self::Network(areas) => areas.visit_acknowledged_sensors(visit),
         }
     }
 
