@@ -7,6 +7,7 @@ import random
 import socket
 import subprocess
 import time
+from http.client import HTTPConnection
 from pathlib import Path
 
 from vumara import Client, load_cluster, load_device_keys
@@ -56,6 +57,16 @@ def format_addresses(ports: range) -> str:
     return ",".join(f"127.0.0.1:{port}" for port in ports[::PORTS_PER_REPLICA])
 
 
+def fetch_node_status(host: str, port: int) -> dict:
+    """Return the field `node` of a replica's status, or an empty dict if it does not respond."""
+    with contextlib.closing(HTTPConnection(host, port, timeout=TIMEOUT_S)) as connection:
+        try:
+            connection.request("GET", "/status")
+            return json.load(connection.getresponse())["node"]
+        except OSError:
+            return {}
+
+
 class LocalCluster:
     """A cluster on `layout`, in which the replicas in `liars` send wrong replies."""
 
@@ -90,6 +101,7 @@ class LocalCluster:
     def __enter__(self):
         try:
             self.start_replicas()
+            self.wait_for_votes()
         except BaseException:
             self.kill_replicas()
             raise
@@ -126,6 +138,18 @@ class LocalCluster:
                     break
                 except ConnectionRefusedError:
                     time.sleep(0.02)
+
+    def wait_for_votes(self) -> None:
+        """Wait until each replica has had its set included in a tick.
+
+        An answer needs only 5 of them, and `vumara recover` does not count one with an empty log.
+        """
+        deadline_s = time.monotonic() + TIMEOUT_S
+        for index, replica in enumerate(self.config.replicas):
+            host, device_port = replica.address
+            while (node := fetch_node_status(host, device_port + 2)).get("included_tick", 0) == 0:
+                assert time.monotonic() < deadline_s, f"replica={index} has {node=}"
+                time.sleep(0.02)
 
     def kill_replicas(self) -> None:
         for process in self.processes:

@@ -411,6 +411,12 @@ fn one_area_recovers_while_its_neighbour_and_its_guests_keep_their_files() {
         );
         run_line(&area.0, &line)
     };
+    // An answer needs only 5 replicas, and `recover` does not count one with an empty log.
+    for replica in &network.clusters[0].replicas {
+        wait_until("a tick includes the replica's set", || {
+            fetch_status(replica.addresses.http, TIMEOUT).is_ok_and(|it| it.node.included_tick > 0)
+        });
+    }
     run_as_guest("stop-train 1 --id=77");
     processes.drain(..3);
     (0..3).for_each(|index| fs::remove_dir_all(area.0.join(format!("replica-{index}"))).unwrap());
