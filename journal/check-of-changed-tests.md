@@ -156,3 +156,4 @@ No second reader has checked these yet. [The causes](flaky-tests.md) are listed 
 | `run_final_checks` in `simulator/src/areas/schedule.rs` | After it restarts a train, the 6 s timeout of the last availability check begins at the end of that train's withholding (rule 23), instead of 2 s after the restart. | **Later** by that withholding. Seeds 4000700040, 4000700094 and 4000700182 failed although the service kept the rule. |
 | Both tests of `harness/tests/machines.rs` | The measurement starts 28 s or 56 s after the processes instead of 15 s. | The assertions, the schedule and the load are unchanged. |
 | Every user of Python's `LocalCluster`, and `one_area_recovers_while_*` | The first start waits until a tick has included each replica's set. | The assertions are unchanged. |
+| `test_a_change_begins_control_*`, `test_a_network_shows_the_switch_*` | They wait until the report of a moving switch is answered, and until the audit log has the last command. | The assertions are unchanged. |

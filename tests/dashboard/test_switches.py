@@ -107,6 +107,8 @@ class Junction:
     def begin_movement(self):
         self.run_until(self.controller.take_command)
         self.detection = Undetected()
+        # The next report would supersede one that is not executed yet.
+        self.run_until(lambda: self.controller.is_idle)
 
     def end_movement(self, detection):
         self.detection = detection
@@ -191,6 +193,7 @@ def test_a_change_begins_control_and_a_failed_switch_is_clamped(cluster, page):
     junction.clients, junction.sensors, junction.controller = [], [], None
     junction.send_request = lambda: None
     junction.confirm_command("revoke-keys controller Junction")
+    wait_until(lambda: "keys_revoked" in junction.run_vumara("audit export"))
     events = map(json.loads, junction.run_vumara("audit export").splitlines())
     changes = [change for event in events for change in event.get("switch_changes", [])]
     texts = [f"{it['event']} {it.get('position', '')}".strip() for it in changes]
