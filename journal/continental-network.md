@@ -88,3 +88,5 @@ The first two need the cluster above, with 6 cores per load machine. The third n
 
 **Selection of machines.** Each group of like machines in a site starts with spares. All run a half load on every core for 25 s. Those with the most steal are then given back, as many as there are spares, and the
 others get their replicas in the order of their numbers. None is replaced later unless it is lost. Each row then has 3 runs, with the seeds 511 to 513 and 611 to 613. A real-time thread on each core logs when it wakes over 20 ms late.
+
+A fourth question followed from the first two pairs, and got one further run: is the gap of row 6 gone if checkpoints are 60 s apart?
