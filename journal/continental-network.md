@@ -65,7 +65,7 @@ No history had a violation: 1.0 billion inputs in the networks, merged by area, 
 1.2, 0.2 and 0.1 s. Its network client and monitor cost more, so some of the gap may be the generator's.
 
 The cause is not established. On two sampled replicas the CPU time of the first 15 s was within 10% of the control's. The one systematic difference found is the state: 220,000 idle sessions, each with the digest and the answer
-of its open, made a snapshot 21 MB instead of 6 MB, and its thread about 1.7 times as costly. Not tried: storing no answer for an open that shows no block, and load machines with more cores.
+of its open, made a snapshot 21 MB instead of 6 MB, and its thread about 1.7 times as costly. [The second series](#the-second-series) tried a smaller state, and load machines with more cores.
 
 ## A handover at a border
 
@@ -90,3 +90,65 @@ The first two need the cluster above, with 6 cores per load machine. The third n
 others get their replicas in the order of their numbers. None is replaced later unless it is lost. Each row then has 3 runs, with the seeds 511 to 513 and 611 to 613. A real-time thread on each core logs when it wakes over 20 ms late.
 
 A fourth question followed from the first two pairs, and got one further run: is the gap of row 6 gone if checkpoints are 60 s apart?
+
+### Changes before the runs
+
+| Change | Measured with | Before | After |
+|---|---|---|---|
+| Store only the layout tag for an open that shows no block | `execution_cost --load-factor 5 --idle-train-count 220000` on one core, 3 runs of each implementation | Snapshot of 21.1 MB in 154 to 217 ms; 274 to 326 MiB | 12.5 MB in 61 to 127 ms; 216 to 267 MiB |
+| Prefetch sensors in a network's load generator | Its CPU time in 10 s, with 12 areas and 24,000 trains on a busy machine | 23.1, 24.1, 22.0 s | 21.7, 21.8, 22.0 s |
+| Look for a recall only in the areas that a train needs | The same | 21.7, 21.8, 22.0 s | 22.3, 21.6, 21.8 s: no gain, so not kept |
+
+Without idle trains the snapshot has 6.5 MB. An idle train still takes 27 bytes: its nonce, height and time, and its record in the rules. The generator of one cluster takes 10.3 s for the same load.
+The rest of the difference is spread over more sockets, the monitor, and the network client's loops over all areas per request, none above 8% of the profile. The runs used `72603dfc` with both changes to the generator, and took 230 core-hours.
+
+### Containment
+
+**The selection did not work.** It left at most 2 replicas' machines above 0.5% of steal, yet under the real load about 40% of all machines had over 1.5%, some 20 to 37%, and those changed from run to run. So the load itself probably causes much of it.
+
+| Run | Within an area, ms | Across a border | Crossings | Waits over 250 ms |
+|---|---|---|---|---|
+| 511 without faults | 344 | 318 | 782 | One second, in an area with 18% and 10% steal |
+| 511 | 315 | 298 | 668 | In 21 seconds of the withholding and adaptive attacks, where 2 correct replicas had 24% steal. Two single seconds elsewhere. |
+| 512 | 300 | 247 | 714 | When the dead area returned, in another area. In 2 seconds of the withholding, with up to 13% steal. Once before any fault. |
+| 513 | 473 | 252 | 665 | The longest were on one load machine with 30% steal, before any fault. Four other areas had up to 344 ms after the last fault. The attacked area had 215 ms. |
+
+All runs were valid, and 242 million inputs had no violation. **The guess that a machine pauses was wrong:** no real-time thread woke more than 120 ms late, and in run 511 the attacked area's replicas
+had no delay over 35 ms in the seconds that were examined. Steal comes in short slices, so it can only act as a slower machine. That it causes the waits remains a correlation.
+
+In run 512 an input of the dead area, scheduled 2 s after its restart, waited 2.2 s, which misses the deadline. That was not traced. Its recovery took 4.5 s, against 2.3 and 1.9 s in the other runs.
+
+### Capacity
+
+The workload was that of the first series, with 4 threads per load machine instead of 3. All runs were valid, with lags of at most 0.4 s, and 2.3 billion inputs had no violation.
+
+| Seed | Network: mean, range | Separate clusters | Ratio | The area with 4 cores per machine |
+|---|---|---|---|---|
+| 611 | 5.3x, 0 to 13.2x | 9.3x, 5.2x to 13.2x | 56% | 10.5x against 11.3x |
+| 612 | 5.4x, 0 to 8.3x | 8.2x, 4.9x to 12.2x | 66% | 8.3x against 9.0x |
+| 613 | 6.4x, 0 to 11.3x | 9.5x, 4.9x to 12.2x | 68% | 11.3x against 11.3x |
+| 614, with checkpoints 60 s apart | 7.3x, 0 to 14.3x | | | 11.3x |
+
+**This is worse than the first series, so the generator's lag was not the cause.** The machines and the build differ too. Seven of the 36 areas missed the first step and count as 0, against no separate cluster.
+
+Checkpoints explain a part. In the first 24 s of the ramps, 86 of the 144 seconds with a wait over 1 s began in the 3 s of each 8 in which checkpoints start, and run 614 had no such pattern.
+On a sampled replica a checkpoint took 95 ms of a core that was already 70% busy, and wrote 13 to 17 MB. A backlog then makes a replica shed reports, which wait for a whole period.
+Run 614 closed about half of the gap, but it is one run, and the controls differ by 1.3x among themselves.
+
+The rest is not explained. A sampled replica had 38 device connections instead of 16, but as many packets and no more CPU time. The areas' loads differ from their mean by up to 7%.
+The gap is small in the one area whose tunnel and replica have separate cores to run on. Not tried: 4 cores on every machine, a lower priority for the snapshot thread, and opening a session only when a train approaches an area.
+
+### Limited disks
+
+Two runs of 150 s say nothing about disks. Their 4,600 connection sets saturated the tunnels of the 3 load machines, one of which dropped 5 million packets, and inputs waited up to 48 s from the first second on. No answer was wrong.
+[The final check](final-check.md) had already met that limit.
+
+The third had 4 trains or 1,250 sensors per set, writes every 10 ms, and `draw_schedule.py --seed 513 --duration-s 440 --runner machine`. All 7 disks were limited throughout, and from 150 s on the replicas' machines lost 1% of the packets that they sent.
+Power losses were emulated, and one `late_proposal` had no effect. 18,026,640 inputs had no violation, and the median wait was 250 ms.
+
+| Episodes over 1 s | Longest waits | Cause |
+|---|---|---|
+| 3 | 6.3, 11.0, 6.2 s | Two replicas began to lie 2.3 to 2.6 s after two others had restarted with lost disks. Those did not vote until the liars were repaired, and in one case until the next crash had ended. |
+| 11 | 1.0 to 2.4 s | Each overlapped a fault. In the three longest, 2 replicas failed within 0.5 s after 2 others had restarted. Not traced. |
+
+A lost disk otherwise voted after 2.5 to 3.7 s, of which opening the directory took 1.4 to 2.6 s, while the harness allows 2 s. An intact directory opened in a median of 0.5 s.
