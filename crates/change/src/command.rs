@@ -3,7 +3,7 @@
 use crate::{Change, Link, SignedLink, TrackState};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
-use vumara_authority::{BlockId, ChangeConflict, Encoding, RestrictionId, TrainId};
+use vumara_authority::{BlockId, ChangeConflict, Encoding, Layout, RestrictionId, TrainId};
 use vumara_protocol::{AnswerCertificate, DeviceId, MAX_COMMAND_BYTES};
 
 /// The bytes of an encoded change in one command or reply.
@@ -229,6 +229,27 @@ pub enum ChangeRefusal {
     MissingController { block: BlockId },
     #[error("switch control is already on, or the layout has no switches")]
     InvalidControlStart,
+    #[error(
+        "block={} has two links that share a boundary, so under switch control the layout must list its switches",
+        block.0
+    )]
+    UndeclaredSwitch { block: BlockId },
+}
+
+impl ChangeRefusal {
+    /// Returns the message, with the name in `layout` of a block whose switches or controller it concerns.
+    pub fn describe_in(&self, layout: &Layout) -> String {
+        match *self {
+            Self::InvalidController { block }
+            | Self::MissingController { block }
+            | Self::UndeclaredSwitch { block }
+                if layout.contains_block(block) =>
+            {
+                format!("{self} (block={block} is {:?})", layout.block_name(block))
+            }
+            _ => self.to_string(),
+        }
+    }
 }
 
 impl From<ChangeConflict> for ChangeRefusal {

@@ -54,7 +54,8 @@ pub fn list_blocks_without_controller(configuration: &Configuration) -> Vec<Bloc
 }
 
 /// Checks that each controller is the only one of its block, that the block is retired or has from 1 to
-/// [`MAX_CONTROLLED_SWITCH_COUNT`] switches, and that every controlled block has a controller.
+/// [`MAX_CONTROLLED_SWITCH_COUNT`] switches. Under control, every junction must also list its switches,
+/// and every block with switches have a controller.
 pub fn check_controllers(configuration: &Configuration) -> Result<(), ChangeRefusal> {
     let (layout, controllers) = (&configuration.layout, &configuration.controllers);
     for (identifier, block) in controllers.iter() {
@@ -66,9 +67,11 @@ pub fn check_controllers(configuration: &Configuration) -> Result<(), ChangeRefu
             return Err(ChangeRefusal::InvalidController { block });
         }
     }
-    if configuration.controls_switches
-        && let Some(&block) = list_blocks_without_controller(configuration).first()
-    {
+    if !configuration.controls_switches {
+        return Ok(());
+    } else if let Some(block) = layout.blocks().find(|&it| layout.has_undeclared_switch(it)) {
+        return Err(ChangeRefusal::UndeclaredSwitch { block });
+    } else if let Some(&block) = list_blocks_without_controller(configuration).first() {
         return Err(ChangeRefusal::MissingController { block });
     }
     Ok(())

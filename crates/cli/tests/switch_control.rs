@@ -250,6 +250,34 @@ fn a_block_whose_switch_changes_is_replaced_and_gets_another_controller() {
 }
 
 #[test]
+fn control_refuses_a_junction_that_lists_no_switch() {
+    let directory = tempfile::tempdir().unwrap();
+    let (root, layout) = (directory.path(), create_layout(["normal", "reverse"]));
+    layout.save(root.join("complete.json")).unwrap();
+    layout
+        .without_details()
+        .save(root.join("plain.json"))
+        .unwrap();
+    run_line(
+        root,
+        "init --layout=complete.json --control-switches --output=controlled",
+    );
+    run_line(root, "init --layout=plain.json --output=plain");
+    for line in [
+        "init --layout=plain.json --control-switches",
+        "change prepare --cluster=controlled --layout=plain.json",
+    ] {
+        let output = run_vumara(root, line.split(' ').chain(["--output=refused"]));
+        assert_refused(&output, &["must list its switches", "\"Junction\""]);
+    }
+    let options = "--cluster=plain --control-switches --output=a.change";
+    run_line(
+        root,
+        &format!("change prepare --layout=complete.json {options}"),
+    );
+}
+
+#[test]
 fn the_controllers_of_an_area_follow_its_guests() {
     let directory = tempfile::tempdir().unwrap();
     let options = "--area-count=2 --sensor-count=2000 --control-switches --output=network";

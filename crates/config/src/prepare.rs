@@ -140,7 +140,8 @@ impl ClusterConfig {
             ));
         }
         // A replica's refusal has no room for the cause.
-        (layout.apply_checked_change(&change.layout)).map_err(|error| error.to_string())?;
+        let next_layout =
+            (layout.apply_checked_change(&change.layout)).map_err(|error| error.to_string())?;
         let current = self.to_authority_configuration(layout.clone());
         let configuration = derive_configuration(
             &current,
@@ -148,7 +149,7 @@ impl ClusterConfig {
             &self.initial().parameters,
             chain.iter_links(),
         )
-        .map_err(|refusal| refusal.to_string())?;
+        .map_err(|refusal| refusal.describe_in(&next_layout))?;
         Ok((next, configuration.layout))
     }
 }

@@ -118,6 +118,14 @@ impl Layout {
         }
     }
 
+    /// Whether `block` is live, has two links that share a boundary, and lists no switch that selects one.
+    pub fn has_undeclared_switch(&self, block: BlockId) -> bool {
+        self.block_switches(block).is_empty()
+            && self.block_links(block).len() > 1
+            && self.list_boundaries(block).len() < 2 * self.block_links(block).len()
+            && !self.is_retired(block)
+    }
+
     /// Whether `block` has no switches, or `details` gives it the same ones, up to their names, and
     /// its links the same positions. Otherwise a change must retire it.
     pub(crate) fn keeps_switches(&self, block: BlockId, details: &BlockDetails) -> bool {

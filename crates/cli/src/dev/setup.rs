@@ -207,8 +207,10 @@ fn create_railway(
         layout_digest: (area_count > 1).then(|| Digest(layout.digest())),
     };
     // Any layout that `init` accepts without control must run.
-    let controls_switches =
-        (layout.blocks()).all(|it| layout.block_switches(it).len() <= MAX_CONTROLLED_SWITCH_COUNT);
+    let controls_switches = (layout.blocks()).all(|it| {
+        layout.block_switches(it).len() <= MAX_CONTROLLED_SWITCH_COUNT
+            && !layout.has_undeclared_switch(it)
+    });
     let mut create_options = |layout| {
         let addresses = ports.reserve_replica_addresses()?;
         Ok(InitOptions {

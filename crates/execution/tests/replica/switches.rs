@@ -14,7 +14,9 @@ use vumara_authority::{
 };
 use vumara_change::{AddedRoles, Change, ChangeRefusal, ClusterReply};
 use vumara_execution::{Implementation, NOTIFICATION_INTERVAL_US, StateMachine};
-use vumara_layout::{BlockDetails, BlockLabels, LayoutChange, LinkDetails, Switch};
+use vumara_layout::{
+    BlockDefinition, BlockDetails, BlockLabels, LayoutChange, LinkDetails, Switch,
+};
 use vumara_protocol::frame::ReplicaFrame;
 use vumara_protocol::{BatchVersion, DeviceClass, DeviceId, Input, InputKind, Outcome};
 
@@ -441,6 +443,28 @@ fn a_change_gives_each_controlled_block_one_controller_and_keeps_its_switches() 
     let configuration = fixture.replica.executor.state().unwrap().configuration();
     let expected = [(DispatcherId(2), BLOCK), (DispatcherId(3), block)];
     assert!(configuration.controls_switches && configuration.controllers.iter().eq(expected));
+}
+
+#[test]
+fn control_and_a_junction_without_switches_exclude_each_other() {
+    let junction = LayoutChange {
+        added_boundaries_dm: vec![[0, 100], [500, 100], [500, 200]],
+        added_blocks: vec![BlockDefinition {
+            name: "junction".into(),
+            length_m: 50,
+            links: vec![(9, 10), (9, 11)],
+            labels: BlockLabels::default(),
+        }],
+        ..LayoutChange::default()
+    };
+    let refusal = ClusterReply::Refused(ChangeRefusal::UndeclaredSwitch { block: BlockId(8) });
+    let mut fixture = Junction::start(get_tables(), true).fixture;
+    let change = prepare_roles(&fixture, junction.clone(), &[], false);
+    assert_eq!(fixture.confirm_change(&change), refusal);
+    let mut fixture = Junction::start(get_tables(), false).fixture;
+    fixture.apply_change(&prepare_roles(&fixture, junction, &[], false));
+    let change = prepare_roles(&fixture, LayoutChange::default(), &[], true);
+    assert_eq!(fixture.confirm_change(&change), refusal);
 }
 
 #[test]

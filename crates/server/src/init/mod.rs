@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use vumara_authority::{DispatcherId, Layout, Parameters};
 use vumara_config::{
     ClusterConfig, ClusterDirectory, FormatVersion, ObserverKeys, ProvisioningKeys, RecoveryKey,
@@ -211,7 +211,8 @@ fn write_cluster(
     cluster.validate()?;
     cluster.check_diversity()?;
     let configuration = cluster.to_authority_configuration(Arc::clone(layout));
-    vumara_change::check_controllers(&configuration)?;
+    vumara_change::check_controllers(&configuration)
+        .map_err(|it| anyhow!(it.describe_in(layout)))?;
     let genesis = create_genesis(&configuration);
     cluster.genesis = genesis.checkpoint;
 
