@@ -42,7 +42,7 @@
 //! # Switches
 //!
 //! Three blocks of the line, or 2 of each area, have 3 legs and 2 switches, and trains take random
-//! legs. A movement takes from 5 ms to 2.3 s. In two thirds of the seeds, switches jam and lose their
+//! legs. A movement takes from 5 ms to 3.8 s. In two thirds of the seeds, switches jam and lose their
 //! detection, controllers restart or take a command late, and vehicles without permission stand on
 //! switches. In two thirds, dispatchers move switches, and staff clamp them. In a third of the seeds
 //! with changes or upgrades, an interlocking sets the switches until a change turns control on.

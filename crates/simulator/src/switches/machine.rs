@@ -5,8 +5,11 @@ use rand::RngExt;
 use std::ops::Range;
 use vumara_authority::SwitchDetection;
 
-/// A switch keeps its detection for at most this long after its movement has begun.
-pub(super) const MAX_UNLOCK_DELAY_US: Micros = 50 * MILLISECOND;
+/// Returns for how long at most a switch keeps its detection after a movement of about `mean_us` has
+/// begun, as when a block's motors start one after another.
+pub(super) fn compute_max_unlock_delay(mean_us: Micros) -> Micros {
+    mean_us.max(50 * MILLISECOND)
+}
 
 pub(super) struct Machine {
     /// The position index until `unlocks_at`. `None` is between the positions.
@@ -79,7 +82,7 @@ impl Machine {
         random: &mut Random,
     ) {
         (self.previous, self.target) = (self.get_position(now), target);
-        self.unlocks_at = now + random.random_range(0..MAX_UNLOCK_DELAY_US);
+        self.unlocks_at = now + random.random_range(0..compute_max_unlock_delay(mean_us));
         self.stops_at = self.unlocks_at + random.random_range(mean_us / 2..=mean_us * 3 / 2);
     }
 

@@ -11,7 +11,7 @@ use crate::{Effect, MILLISECOND, Micros, NEVER, Random, Report, SECOND};
 pub(crate) use controller::Controller;
 use layout::{LEG_COUNT, SWITCH_COUNT};
 pub(crate) use layout::{create_line, get_leg, get_leg_segment, iter_switch_blocks};
-use machine::{MAX_UNLOCK_DELAY_US, Machine};
+use machine::{Machine, compute_max_unlock_delay};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use staff::Staff;
@@ -128,7 +128,9 @@ impl Switches {
     pub(crate) fn get_max_movement_us(&self) -> Micros {
         match self.is_empty() {
             true => 0,
-            false => MAX_UNLOCK_DELAY_US + self.config.movement_us * 3 / 2,
+            false => {
+                compute_max_unlock_delay(self.config.movement_us) + self.config.movement_us * 3 / 2
+            }
         }
     }
 
