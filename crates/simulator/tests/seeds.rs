@@ -158,3 +158,9 @@ fn seed_with_an_exclusion_under_a_raised_hop_bound_keeps_the_deadline() {
 fn seed_with_a_late_report_after_an_outage_keeps_the_deadline() {
     assert_eq!(run_seed(2_031_171_061).violations, []);
 }
+
+/// A restarted train's open skipped sessions, and the checker overlooked the withholding of the lost opens.
+#[test]
+fn seed_with_a_deferral_after_unanswered_opens_has_a_valid_history() {
+    assert_eq!(run_seed(5_000_020_768).violations, []);
+}

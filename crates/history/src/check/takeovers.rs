@@ -31,8 +31,13 @@ fn list_opens(context: &Context<'_>, train: &Train) -> Vec<Interval<Withholder>>
                 value: (train.id, *segment),
             }));
         };
-        // A request of a new session implies an open whose answer was lost.
-        if session.replace(step.session) != Some(step.session) && step.request.is_some() {
+        // A request of a new session, or an open that skips one, implies an open whose answer was lost.
+        let (generation, number) = step.session;
+        let previous = (
+            generation,
+            number.saturating_sub(step.request.is_none().into()),
+        );
+        if session.replace(step.session) != Some(previous) {
             add_open(&segments, Window::new(since, step.window.to));
         }
         let Some(reply) = &step.reply else {
