@@ -164,3 +164,9 @@ fn seed_with_a_late_report_after_an_outage_keeps_the_deadline() {
 fn seed_with_a_deferral_after_unanswered_opens_has_a_valid_history() {
     assert_eq!(run_seed(5_000_020_768).violations, []);
 }
+
+/// A proposal expired early just after a pause of 4 replicas, of which the checker was not told.
+#[test]
+fn seed_with_a_proposal_after_a_stall_has_a_valid_history() {
+    assert_eq!(run_seed(6_000_030_162).violations, []);
+}

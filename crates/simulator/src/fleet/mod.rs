@@ -630,7 +630,10 @@ impl Fleet {
         let options = CheckOptions {
             deadline_us: None,
             excluded_intervals: world.liveness.outages.clone(),
-            restart_intervals: world.restarts.iter().map(|it| it.1.clone()).collect(),
+            // Like a restart, a stall can end a confirmation window early.
+            restart_intervals: (world.restarts.iter().map(|it| it.1.clone()))
+                .chain(world.liveness.iter_long_stalls())
+                .collect(),
             verifier: Some(world.deployment.cluster.verifier.clone()),
             ..CheckOptions::default()
         };
