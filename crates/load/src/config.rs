@@ -117,6 +117,9 @@ pub struct LoadConfig {
     /// Without notifications the devices only poll, which delays each step of a handover or stop by
     /// up to a period. Disable them to measure their gain, as `journal/handover.md` does.
     pub uses_notifications: bool,
+    /// Other programs may take controllers over. A client needs seconds to confirm that, so no train
+    /// derails in a block whose controller has been unanswered for 1 s. Fault tests leave it off.
+    pub expects_takeovers: bool,
     /// The most trains on one set of 7 connections.
     pub trains_per_connection: u32,
     /// The most sensors on one set of 7 connections.
@@ -181,6 +184,7 @@ impl LoadConfig {
             motion_speedup: 1.0,
             phase: Phase::Uniform,
             uses_notifications: true,
+            expects_takeovers: false,
             trains_per_connection: 1,
             sensors_per_connection: 100,
             thread_count: None,

@@ -358,6 +358,12 @@ impl Train {
         path
     }
 
+    pub fn cancel_derailment(&mut self) {
+        if self.condition == Condition::Derailed {
+            (self.condition, self.speed_m_s) = (Condition::Working, 0.0);
+        }
+    }
+
     pub fn is_standing(&self) -> bool {
         self.speed_m_s == 0.0
     }

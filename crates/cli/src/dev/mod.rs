@@ -41,6 +41,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         trains_per_connection: cluster.train_count.div_ceil(CONNECTION_SETS_PER_CLASS),
         sensors_per_connection: cluster.sensor_count.div_ceil(CONNECTION_SETS_PER_CLASS),
         send_interval_us: Some(cluster.tick_interval_us / 2),
+        expects_takeovers: true,
         ..LoadConfig::new(
             directory.get_cluster_file(),
             directory.get_provisioning_file(),

@@ -17,6 +17,9 @@ use crate::setup::Setup;
 use crate::wait_recorder::WaitRecorder;
 use crate::{LoadError, Phase};
 
+/// See [`crate::LoadConfig::expects_takeovers`].
+const TAKEOVER_SUSPICION_DELAY_US: Micros = 1_000_000;
+
 struct SimulatedController {
     /// In the plan's layout.
     block: BlockId,
@@ -112,8 +115,18 @@ impl Controllers {
 }
 
 impl Fleet {
+    fn excuse_suspected_takeover(&mut self, now: Micros, index: usize) {
+        let SimulatedController { block, pending, .. } = &self.controllers.items[index];
+        if self.setup.config.expects_takeovers
+            && (pending.front()).is_some_and(|it| it.1 + TAKEOVER_SUSPICION_DELAY_US <= now)
+        {
+            self.railway.cancel_derailment(*block);
+        }
+    }
+
     /// A controller whose block another process has taken over retires instead.
     pub(super) fn send_switch_report(&mut self, now: Micros, index: usize, scheduled_us: Micros) {
+        self.excuse_suspected_takeover(now, index);
         let controller = &mut self.controllers.items[index];
         let client = self.client.get_area_client(controller.area);
         if client.is_controller_taken_over(controller.handle) {
@@ -203,6 +216,9 @@ impl Fleet {
 
     /// Counts the unanswered reports with the time that they have waited until `now`.
     pub(super) fn record_unanswered_switch_reports(&mut self, now: Micros) {
-        (0..self.controllers.len()).for_each(|it| self.end_switch_report_waits(now, it, None));
+        for index in 0..self.controllers.len() {
+            self.excuse_suspected_takeover(now, index);
+            self.end_switch_report_waits(now, index, None);
+        }
     }
 }

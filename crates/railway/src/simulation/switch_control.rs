@@ -24,6 +24,16 @@ impl Railway {
     /// Ends the simulation of the switches of `block`, because another program drives them.
     pub fn remove_controlled_block(&mut self, block: BlockId) {
         self.switches.remove_block(block);
+        self.cancel_derailment(block);
+    }
+
+    /// Lets a train that has derailed in `block` continue from a standstill, as if it had not. Its
+    /// simulated switches are outdated if another program has begun to drive them.
+    pub fn cancel_derailment(&mut self, block: BlockId) {
+        if let Some(train) = self.get_occupant(block) {
+            let offset = self.get_offset(train);
+            self.trains[offset].cancel_derailment();
+        }
     }
 
     /// Whether the switches of `block` are simulated.

@@ -100,7 +100,11 @@ impl Model {
 
     fn is_proven(&self, segment: SegmentId) -> bool {
         let layout = self.plan.layout();
-        let reading = self.railway.read_switches(layout.segment_block(segment));
+        let block = layout.segment_block(segment);
+        if !self.railway.is_controlled(block) {
+            return true;
+        }
+        let reading = self.railway.read_switches(block);
         !reading.is_moving
             && layout.segment_switch_positions(segment).iter().all(|it| {
                 reading.detections[usize::from(it.switch_index)]
@@ -110,7 +114,7 @@ impl Model {
 
     fn permit_held_path(&mut self, train: u32) {
         let held_path = &self.held_paths[train as usize];
-        let checks_positions = self.controls_switches && self.policy != Policy::IgnorePositions;
+        let checks_positions = self.policy != Policy::IgnorePositions;
         let end_index = (held_path
             .iter()
             .position(|&it| checks_positions && !self.is_proven(it)))

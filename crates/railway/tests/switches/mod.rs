@@ -88,6 +88,11 @@ fn switch_that_moves_under_a_train_derails_it() {
         .move_switches(block, &[create_position(1 - index)]);
     assert_eq!(model.run(60).derailment_count, 1);
     assert!(model.railway.is_occupied(block));
+
+    model.railway.remove_controlled_block(block);
+    let train = model.railway.get_occupant(block);
+    assert_eq!(model.run(10).derailment_count, 0);
+    assert_ne!(model.railway.get_occupant(block), train);
 }
 
 #[test]
