@@ -2,6 +2,7 @@
 
 #![no_main]
 
+use std::sync::LazyLock;
 use vumara_config::{ClusterConfig, ProvisioningKeys, ReplicaKeys, read_device_keys};
 use vumara_fuzz::fixture::{self, CLUSTER};
 use vumara_fuzz::{create_directory, write_file};
@@ -9,6 +10,10 @@ use vumara_observer::audit::describe_answer;
 use vumara_observer::{format_time, parse_time};
 use vumara_protocol::{AnswerCertificate, Claim, EquivocationProof, ReplicaId, TickStatement};
 use vumara_server::{ReplicaConfig, ReplicaStatus, initialize_cluster};
+
+static CONFIG: LazyLock<ClusterConfig> = LazyLock::new(|| {
+    initialize_cluster(create_directory().path(), &fixture::create_init_options()).unwrap()
+});
 
 fn run_input(data: &[u8]) {
     let directory = create_directory();
@@ -26,7 +31,7 @@ fn run_input(data: &[u8]) {
     }
     if let Ok(certificate) = serde_json::from_slice::<AnswerCertificate>(data) {
         let _ = certificate.verify(&CLUSTER);
-        let _ = describe_answer(&CLUSTER.roster, &certificate.answer);
+        let _ = describe_answer(&CONFIG, &certificate.answer);
     }
     if let Ok(time_ms) = parse_time(&String::from_utf8_lossy(data)) {
         assert_eq!(parse_time(&format_time(time_ms)).unwrap(), time_ms);
