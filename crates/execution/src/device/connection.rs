@@ -174,6 +174,7 @@ impl Connection {
                 }
                 Some(DeviceFrame::KeyRequest(request)) => {
                     if self.limiter.admit_key_request(request.iter_names().count())
+                        && context.has_inherited_links()
                         && let Some(output) = self.reserve_output()
                     {
                         (context.verifier).write_key_response(context.identity, &request, output);

@@ -58,6 +58,12 @@ pub(super) struct ReceiveContext<'a> {
 }
 
 impl ReceiveContext<'_> {
+    /// Until then, a device that an inherited change added would get the key of a new device.
+    pub(super) fn has_inherited_links(&self) -> bool {
+        (self.identity.cluster.inheritance.as_ref())
+            .is_none_or(|it| self.link_frames.count_links() as usize >= it.link_digests.len())
+    }
+
     pub(super) fn create_receipt(&self, timestamp: u64) -> Receipt {
         let min_delay = SHEDDING_DELAY_US * Micros::from(self.received.is_shedding);
         let delay_ms = self.flow_status.delay.max(min_delay).div_ceil(1000);

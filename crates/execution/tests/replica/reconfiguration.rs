@@ -1050,6 +1050,30 @@ fn a_lagging_replica_of_a_recovered_epoch_derives_the_secret_of_an_added_device(
 }
 
 #[test]
+fn a_replica_serves_no_key_before_it_has_the_inherited_links() {
+    let mut fixture = Fixture::start(get_tables());
+    let mut identity = fixture.replica.deployment.get_identity(REPLICA);
+    Arc::make_mut(&mut identity.cluster).inheritance = Some(Inheritance {
+        first_epoch: 1,
+        link_digests: vec![Digest::default()],
+        ancestors: Vec::new(),
+        retired_keys: Vec::new(),
+    });
+    fixture.replica.endpoints =
+        [0, 1].map(|it| DeviceEndpoint::new(identity.clone(), get_master_secret(REPLICA), it));
+    let is_key_served = |replica: &mut Replica| {
+        let (connection, mut frame) = (replica.connect(), Vec::new());
+        vumara_protocol::frame::KeyRequestFrame::write_frame(&mut frame, &[(DeviceId(0), 0)]);
+        replica.send_bytes(connection, &frame).unwrap();
+        !replica.read_bytes(connection).is_empty()
+    };
+    assert!(!is_key_served(&mut fixture.replica));
+    let change = fixture.prepare_change(LayoutChange::default(), |it| it.device_counts[1] += 1);
+    fixture.apply_change(&change);
+    assert!(is_key_served(&mut fixture.replica));
+}
+
+#[test]
 fn a_host_without_a_key_that_never_reads_gets_few_links() {
     let mut fixture = Fixture::start(get_tables());
     let change = fixture.prepare_change(LayoutChange::default(), |it| it.device_counts[1] += 1);
