@@ -37,7 +37,10 @@ function describeAuthority(describer, train, blocks) {
 }
 
 function describeMovement(describer, train, frontBlock, blocks) {
-  const limits = (train.speed_limits ?? []).map(({ block, speed_kmh: speedKmh }) => [`${speedKmh} km/h from `, describer.linkBlock(block)]);
+  // Each area lists its own part, so an entry can repeat the previous speed.
+  const limits = (train.speed_limits ?? [])
+    .filter((limit, index, all) => limit.speed_kmh !== (all[index - 1]?.speed_kmh ?? null))
+    .map(({ block, speed_kmh: speedKmh }) => [speedKmh === null ? "none from " : `${speedKmh} km/h from `, describer.linkBlock(block)]);
   return [
     createField("Position", train.chain[0].is_front_certain ? "" : "unknown, perhaps ", ...describer.describeBlock(frontBlock)),
     describeAuthority(describer, train, blocks),

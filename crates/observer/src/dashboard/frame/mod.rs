@@ -114,7 +114,11 @@ impl Frame {
             link_flags: Bytes::new(),
             switch_counts: SwitchCounts::default(),
             controls_switches: configuration.controls_switches,
-            pending_commands: PendingCommands::new(),
+            pending_commands: PendingCommands::new(
+                &snapshot.switches,
+                state.last_batch().time_ms,
+                previous.map(|it| &it.pending_commands),
+            ),
             queues: Queues::new(&layout, &snapshot.tickets),
             occupied_ahead_at_ms: BTreeMap::new(),
             layout,
@@ -141,7 +145,6 @@ impl Frame {
         frame.occupied_ahead_at_ms = frame.collect_occupancies_ahead(previous, tracker);
         let mut alarms = frame.list_sensor_alarms();
         frame.map = frame.encode_map(&alarms).into();
-        frame.pending_commands = frame.collect_pending_commands(previous);
         let switches = frame.summarize_switches();
         (frame.link_flags, frame.switch_counts) = (switches.link_flags.into(), switches.counts);
         alarms.extend(switches.alarms);

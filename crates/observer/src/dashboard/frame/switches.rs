@@ -16,7 +16,24 @@ use crate::switches::{BlockSwitches, SwitchState, SwitchStatus};
 const MAX_COMMAND_AGE_MS: u64 = 30_000;
 
 /// The serial of each block's pending command, and the batch time of its first frame.
-pub type PendingCommands = BTreeMap<BlockId, (Serial, u64)>;
+#[derive(Default)]
+pub struct PendingCommands(BTreeMap<BlockId, (Serial, u64)>);
+
+impl PendingCommands {
+    pub fn new(records: &[SwitchRecord], time_ms: u64, previous: Option<&Self>) -> Self {
+        let find_entry = |record: &SwitchRecord| {
+            let serial = record.command.as_ref()?.serial;
+            let earlier = previous.and_then(|it| it.0.get(&record.block).copied());
+            let entry = earlier.filter(|it| it.0 == serial);
+            Some((record.block, entry.unwrap_or((serial, time_ms))))
+        };
+        Self(records.iter().filter_map(find_entry).collect())
+    }
+
+    fn is_overdue(&self, block: BlockId, time_ms: u64) -> bool {
+        (self.0.get(&block)).is_some_and(|it| time_ms.saturating_sub(it.1) > MAX_COMMAND_AGE_MS)
+    }
+}
 
 /// How many switches are in the states that an operator must know of.
 #[derive(Clone, Copy, Debug, Default)]
@@ -44,21 +61,26 @@ fn describe_status(status: SwitchStatus<'_>) -> Value {
     })
 }
 
-impl Frame {
-    pub(super) fn collect_pending_commands(&self, previous: Option<&Self>) -> PendingCommands {
-        let find_entry = |record: &SwitchRecord| {
-            let serial = record.command.as_ref()?.serial;
-            let earlier = previous.and_then(|it| it.pending_commands.get(&record.block).copied());
-            let entry = earlier.filter(|it| it.0 == serial);
-            Some((record.block, entry.unwrap_or((serial, self.batch.time_ms))))
-        };
-        self.snapshot
-            .switches
-            .iter()
-            .filter_map(find_entry)
-            .collect()
+/// Returns at most one alarm for each of a controlled block's switches.
+fn list_alarms(states: impl Iterator<Item = SwitchState> + Clone, is_overdue: bool) -> Vec<Alarm> {
+    let mut alarms = Vec::from_iter(states.clone().filter_map(|state| match state {
+        SwitchState::Trailed => Some(Alarm::SwitchTrailed),
+        SwitchState::WronglySet => Some(Alarm::SwitchWronglySet),
+        SwitchState::Undetected => Some(Alarm::SwitchUndetected),
+        SwitchState::Silent => Some(Alarm::ControllerSilent),
+        SwitchState::Clamped => Some(Alarm::SwitchClamped),
+        SwitchState::Moving | SwitchState::Commanded if is_overdue => Some(Alarm::SwitchOverdue),
+        _ => None,
+    }));
+    // A command that the controller does not end leaves even a correctly set switch unproven.
+    let has_failure = alarms.iter().any(|&it| it != Alarm::SwitchClamped);
+    if is_overdue && !has_failure && states.clone().any(|it| it == SwitchState::Set) {
+        alarms.push(Alarm::SwitchOverdue);
     }
+    alarms
+}
 
+impl Frame {
     fn get_switches(&self, block: BlockId) -> BlockSwitches<'_> {
         let holder = self.holders[block.index()].map(|it| it.train);
         BlockSwitches::from_snapshot(
@@ -68,26 +90,6 @@ impl Frame {
             holder,
             self.controls_switches,
         )
-    }
-
-    fn find_switch_alarm(&self, block: BlockId, state: SwitchState) -> Option<Alarm> {
-        let is_overdue = || {
-            (self.pending_commands.get(&block))
-                .is_some_and(|it| self.batch.time_ms.saturating_sub(it.1) > MAX_COMMAND_AGE_MS)
-        };
-        match state {
-            // Before control begins, a controller's reports only serve its commissioning.
-            _ if !self.controls_switches => None,
-            SwitchState::Trailed => Some(Alarm::SwitchTrailed),
-            SwitchState::WronglySet => Some(Alarm::SwitchWronglySet),
-            SwitchState::Undetected => Some(Alarm::SwitchUndetected),
-            SwitchState::Silent => Some(Alarm::ControllerSilent),
-            SwitchState::Clamped => Some(Alarm::SwitchClamped),
-            SwitchState::Moving | SwitchState::Commanded if is_overdue() => {
-                Some(Alarm::SwitchOverdue)
-            }
-            _ => None,
-        }
     }
 
     pub(super) fn summarize_switches(&self) -> SwitchSummary {
@@ -106,12 +108,13 @@ impl Frame {
 
     fn add_block(&self, summary: &mut SwitchSummary, block: BlockId) {
         let statuses = Vec::from_iter(self.get_switches(block).iter_statuses());
-        let alarms = (statuses.iter()).filter_map(|it| self.find_switch_alarm(block, it.state));
-        let clamped_count = alarms
-            .clone()
-            .filter(|&it| it == Alarm::SwitchClamped)
-            .count() as u64;
-        let failed_count = alarms.clone().count() as u64 - clamped_count;
+        // Before control begins, a controller's reports only serve its commissioning.
+        let states = (statuses.iter().map(|it| it.state)).filter(|_| self.controls_switches);
+        let is_overdue = self.pending_commands.is_overdue(block, self.batch.time_ms);
+        let alarms = list_alarms(states, is_overdue).into_iter();
+        let clamps = alarms.clone().filter(|&it| it == Alarm::SwitchClamped);
+        let clamped_count = clamps.count() as u64;
+        let failed_count = alarms.len() as u64 - clamped_count;
         summary.counts.failed_count += failed_count;
         summary.counts.clamped_count += clamped_count;
         summary.alarms.extend(alarms.min().map(|it| (it, block)));
@@ -161,5 +164,57 @@ impl Frame {
                 .find_unproven_switch()
                 .map(describe_status),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vumara_authority::SwitchCommand;
+
+    use super::SwitchState::{Clamped, Commanded, Moving, Set, Trailed};
+    use super::*;
+
+    #[test]
+    fn a_command_is_overdue_30_s_after_the_first_frame_with_its_serial() {
+        let (block, mut pending) = (BlockId(3), None);
+        // Each frame has its time, the number of the pending serial, and the expected result.
+        for (time_ms, number, is_overdue) in [
+            (50_000, Some(1), false),
+            (80_000, Some(1), false),
+            (80_001, Some(1), true),
+            (80_002, Some(2), false),
+            (110_003, Some(2), true),
+            (110_004, None, false),
+        ] {
+            let record = SwitchRecord {
+                block,
+                observation: None,
+                command: number.map(|number| SwitchCommand {
+                    serial: Serial { epoch: 0, number },
+                    positions: Vec::new(),
+                }),
+                clamps: Vec::new(),
+            };
+            let next = PendingCommands::new(&[record], time_ms, pending.as_ref());
+            let actual = next.is_overdue(block, time_ms);
+            assert_eq!(actual, is_overdue, "time_ms={time_ms}");
+            pending = Some(next);
+        }
+    }
+
+    #[test]
+    fn an_overdue_command_is_an_alarm_unless_every_switch_is_clamped() {
+        let cases: [(&[SwitchState], _, _); 6] = [
+            (&[Moving, Commanded, Set], false, json!([])),
+            (&[Moving, Set], true, json!(["switch_overdue"])),
+            (&[Commanded], true, json!(["switch_overdue"])),
+            (&[Set, Set], true, json!(["switch_overdue"])),
+            (&[Trailed, Set], true, json!(["switch_trailed"])),
+            (&[Clamped], true, json!(["switch_clamped"])),
+        ];
+        for (states, is_overdue, expected) in cases {
+            let actual = list_alarms(states.iter().copied(), is_overdue);
+            assert_eq!(json!(actual), expected, "states={states:?}");
+        }
     }
 }

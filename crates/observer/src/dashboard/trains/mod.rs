@@ -54,25 +54,23 @@ impl Since {
     }
 }
 
-/// A speed limit, and the first of the consecutive held blocks to which it applies.
+/// A speed limit or its absence, and the first of the consecutive held blocks to which that applies.
 #[derive(Serialize)]
 pub struct SpeedLimit {
     block: BlockId,
-    speed_kmh: u16,
+    speed_kmh: Option<u16>,
 }
 
-/// Returns the speed limits in a train's authority, from its rear forward.
+/// Returns the speed limits in a train's authority, from its rear forward. The first may be absent
+/// too, since it can end a limit of another area.
 pub fn list_speed_limits(layout: &Layout, reply: &TrainReply) -> Vec<SpeedLimit> {
-    (reply
-        .authority
-        .chunk_by(|left, right| left.speed_limit_kmh == right.speed_limit_kmh))
-    .filter_map(|run| {
-        Some(SpeedLimit {
+    (reply.authority)
+        .chunk_by(|left, right| left.speed_limit_kmh == right.speed_limit_kmh)
+        .map(|run| SpeedLimit {
             block: layout.segment_block(run[0].segment),
-            speed_kmh: run[0].speed_limit_kmh?,
+            speed_kmh: run[0].speed_limit_kmh,
         })
-    })
-    .collect()
+        .collect()
 }
 
 /// What limits a train. `assets/text.js` has a sentence for each.

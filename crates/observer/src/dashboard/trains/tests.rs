@@ -1,5 +1,6 @@
 use std::sync::Arc;
 
+use serde_json::json;
 use vumara_authority::Detection::{Clear, Occupied, Unknown};
 use vumara_authority::{AuthorityEnd, HeldBlock, Layout, Parameters, SegmentId};
 
@@ -99,6 +100,33 @@ fn stops_and_silence_take_precedence() {
         classify_train(&detections, 20_001, order_stop),
         (Silent, Reason::Silent)
     );
+}
+
+#[test]
+fn a_clamp_in_another_position_is_a_reason_that_names_no_train() {
+    let block = BlockId(7);
+    let obstruct_by_clamp = |reply: &mut TrainReply| {
+        let holder = TrainId::CLAMP;
+        let obstacle = Obstacle::Held { holder };
+        reply.outcome = Outcome::Accepted(AuthorityEnd::Obstructed { block, obstacle });
+    };
+    let (state, reason) = classify_train(&[Occupied], 0, obstruct_by_clamp);
+    assert_eq!((state, reason.get_named_train()), (Waiting, None));
+    assert_eq!(json!(reason), json!({"kind": "clamped", "block": 7}));
+}
+
+#[test]
+fn speed_limits_include_the_stretches_without_one() {
+    let speeds_kmh = [None, Some(140), Some(140), None, Some(140)];
+    let mut limits = Vec::new();
+    classify_train(&[Occupied; 5], 0, |reply| {
+        for (held, speed_kmh) in reply.authority.iter_mut().zip(speeds_kmh) {
+            held.speed_limit_kmh = speed_kmh;
+        }
+        limits = list_speed_limits(&Layout::straight_line(8), reply);
+    });
+    let expected = [0, 1, 3, 4].map(|it| json!({"block": it, "speed_kmh": speeds_kmh[it]}));
+    assert_eq!(json!(limits), json!(expected));
 }
 
 #[test]
