@@ -5,8 +5,10 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+use serde_json::{Value, json};
 use vumara_config::ClusterConfig;
 use vumara_launcher::PortReservations;
+use vumara_layout::{GeneratorConfig, generate_layout};
 
 /// Runs under a hard limit of 1,024 open files.
 fn build_command(directory: &Path, arguments: &str) -> Command {
@@ -84,6 +86,36 @@ fn creates_a_cluster_and_resumes_it_after_a_kill_on_other_ports() {
     assert_eq!(resumed.cluster_id, cluster.cluster_id);
     assert_ne!(resumed.get_device_addresses()[3], addresses[3]);
     assert!(collect_output(path, "--train-count 21", false).contains("train_count=20"));
+}
+
+#[test]
+fn names_the_block_that_rules_out_switch_control() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("layout.json");
+    let config = GeneratorConfig {
+        train_count: 2,
+        sensor_count: 64,
+        ..GeneratorConfig::default()
+    };
+    let layout = generate_layout(&config).unwrap();
+    layout.save(&path).unwrap();
+    let mut json: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    let mut blocks = json["blocks"].as_array_mut().unwrap().iter_mut();
+    let block = blocks.find(|it| it["switches"].is_array()).unwrap();
+    let added = (0..128).map(|it| json!({"name": format!("X{it}"), "positions": ["a", "b"]}));
+    block["switches"].as_array_mut().unwrap().extend(added);
+    let name = block["name"].clone();
+    let expect_reason = |data_directory: &str, reason: &str| {
+        let options = "--layout layout.json --train-count 2 --duration-s 0";
+        let arguments = format!("{options} --data-dir {data_directory}");
+        let output = collect_output(directory.path(), &arguments, true);
+        let expected = format!("Switch control is off: block {name} {reason}");
+        assert!(output.contains(&expected), "{output}");
+    };
+    std::fs::write(&path, json.to_string()).unwrap();
+    expect_reason("oversized", "has switch_count=129");
+    layout.without_details().save(&path).unwrap();
+    expect_reason("undeclared", "is a junction, but lists no switch");
 }
 
 #[test]

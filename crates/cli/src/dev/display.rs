@@ -47,7 +47,7 @@ impl Display {
             },
             cluster.train_count,
             cluster.sensor_count,
- cluster.controller_count
+            cluster.controller_count
         ))
     }
 

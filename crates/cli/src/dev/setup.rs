@@ -1,6 +1,7 @@
 //! Creates or reopens the directory of `vumara dev`.
 
 use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -172,6 +173,20 @@ fn choose_train_count(layout: &Layout, requested_count: Option<u32>) -> Result<u
     Ok(train_count)
 }
 
+/// Describes the first block of `layout` that rules out switch control.
+fn find_control_obstacle(layout: &Layout) -> Option<String> {
+    layout.blocks().find_map(|block| {
+        let (name, switch_count) = (layout.block_name(block), layout.block_switches(block).len());
+        if switch_count > MAX_CONTROLLED_SWITCH_COUNT {
+            return Some(format!(
+                "block {name:?} has switch_count={switch_count}, and a controller drives at most {MAX_CONTROLLED_SWITCH_COUNT}"
+            ));
+        }
+        (layout.has_undeclared_switch(block))
+            .then(|| format!("block {name:?} is a junction, but lists no switch"))
+    })
+}
+
 fn create_railway(
     directory: &ClusterDirectory,
     layout: Option<Layout>,
@@ -207,10 +222,11 @@ fn create_railway(
         layout_digest: (area_count > 1).then(|| Digest(layout.digest())),
     };
     // Any layout that `init` accepts without control must run.
-    let controls_switches = (layout.blocks()).all(|it| {
-        layout.block_switches(it).len() <= MAX_CONTROLLED_SWITCH_COUNT
-            && !layout.has_undeclared_switch(it)
-    });
+    let control_obstacle = find_control_obstacle(&layout);
+    if let Some(obstacle) = &control_obstacle {
+        writeln!(io::stderr(), "Switch control is off: {obstacle}.")?;
+    }
+    let controls_switches = control_obstacle.is_none();
     let mut create_options = |layout| {
         let addresses = ports.reserve_replica_addresses()?;
         Ok(InitOptions {
