@@ -32,6 +32,17 @@ def apply_change(cluster, name, options):
     run_vumara(cluster, f"change confirm {name} --dispatcher 1")
 
 
+def upgrade_to_wrapper(cluster, program):
+    """Upgrade to a script at the path `program`, which runs the present binary."""
+    binary = build_programs()["vumara"]
+    program.write_text(f'#!/bin/sh\nexec {binary} "$@"\n')
+    for index in range(7):
+        config = cluster.directory / f"replica-{index}/replica.toml"
+        command = [binary, "upgrade", "stage", "--no-wait", f"--config={config}", program]
+        output = subprocess.run(command, check=True, capture_output=True, text=True).stdout
+    apply_change(cluster, "upgrade", f"--release {output.split('=')[1]}")
+
+
 def test_a_client_follows_changes_and_rotates_its_keys(tmp_path):
     with LocalCluster(tmp_path, LAYOUT, PARAMETERS) as cluster, cluster.connect_client() as client:
         train = register_train(client)
@@ -131,13 +142,7 @@ def test_a_train_keeps_its_session_and_permission_through_an_upgrade(tmp_path):
         train = register_train(client)
         assert request_path(client, train, [0, 2]) == [0, 2]
         earlier = train.certificate
-        binary, program = build_programs()["vumara"], tmp_path / "next"
-        program.write_text(f'#!/bin/sh\nexec {binary} "$@"\n')
-        for index in range(7):
-            config = cluster.directory / f"replica-{index}/replica.toml"
-            command = [binary, "upgrade", "stage", "--no-wait", f"--config={config}", program]
-            output = subprocess.run(command, check=True, capture_output=True, text=True).stdout
-        apply_change(cluster, "upgrade", f"--release {output.split('=')[1]}")
+        upgrade_to_wrapper(cluster, tmp_path / "next")
 
         config = load_cluster(cluster.directory)
         client.wait_until(lambda: client.cluster == config, TIMEOUT_S)

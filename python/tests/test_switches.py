@@ -14,7 +14,7 @@ import time
 import pytest
 from local_cluster import REPOSITORY, TIMEOUT_S, LocalCluster
 from test_adoption import copy_public_files, recover_cluster
-from test_changes import apply_change, run_vumara
+from test_changes import apply_change, run_vumara, upgrade_to_wrapper
 from test_cluster import PARAMETERS
 from test_recovery import STOP_ORDER_ID
 
@@ -216,7 +216,7 @@ def test_train_is_permitted_only_over_a_proven_switch_while_2_replicas_lie(tmp_p
         junction.wait_until(lambda: junction.read_detections() == (Position(REVERSE),))
 
 
-def test_controller_follows_the_change_that_adds_it_and_a_recovery(tmp_path):
+def test_controller_follows_the_change_that_adds_it_a_recovery_and_an_upgrade(tmp_path):
     with LocalCluster(tmp_path, LAYOUT, SHORT_FENCES) as cluster, contextlib.ExitStack() as stack:
         initial_config = load_cluster(copy_public_files(cluster, "device"))
         junction = Junction(cluster, stack)
@@ -239,3 +239,16 @@ def test_controller_follows_the_change_that_adds_it_and_a_recovery(tmp_path):
         junction.confirm_command(commands.Lift(STOP_ORDER_ID))
         junction.wait_for_permission()
         assert [command.serial.epoch for command in junction.commands[-2:]] == [0, 1]
+
+        # The session and the running command outlast an upgrade.
+        junction.request_path([0])
+        junction.request_path(PATHS[NORMAL])
+        junction.wait_until(lambda: junction.is_moving)
+        session = junction.controller.certificate.answer.session
+        command_count = len(junction.commands)
+        upgrade_to_wrapper(cluster, tmp_path / "next")
+        junction.wait_until(lambda: junction.controller.cluster.configuration_number == 2)
+        junction.end_movement()
+        junction.wait_for_permission()
+        assert junction.controller.certificate.answer.session == session
+        assert len(junction.commands) == command_count
