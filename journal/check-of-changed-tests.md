@@ -140,7 +140,7 @@ A second model that did not write them read the removed lines since `b7aab04` in
 
 ## Changes against races
 
-No second reader has checked these yet. [The causes](flaky-tests.md) are listed separately.
+[The causes](flaky-tests.md) are listed separately.
 
 | Test | Change | Strictness |
 |---|---|---|
@@ -158,3 +158,26 @@ No second reader has checked these yet. [The causes](flaky-tests.md) are listed 
 | Every user of Python's `LocalCluster`, and `one_area_recovers_while_*` | The first start waits until a tick has included each replica's set. | The assertions are unchanged. |
 | `test_a_change_begins_control_*`, `test_a_network_shows_the_switch_*` | They wait until the report of a moving switch is answered, and until the audit log has the last command. | The assertions are unchanged. |
 | The simulator's history check | Pauses and partitions of 1 s or more, plus 1 s, count as `restart_intervals`. | **Weaker:** a proposal need not outlast them (seed 6000030162). |
+
+## Changes with switch control
+
+A model that wrote none of them read every removed or changed line of the tests, checkers, oracles and scenarios since `04cd1097`, including the
+[changes against races](#changes-against-races). That table's verdicts are correct. Edits that follow a new signature or field are left out.
+It only read the changes, and seeded no defect. Nothing became weaker without need, so nothing was restored.
+
+| Test or check | Change | Verdict |
+|---|---|---|
+| `clamp_replaces_the_detection` | It no longer contradicts the clamp, which such a report now deletes. | Equal: `contradicted_clamp_is_deleted` has that step, a clamp against an earlier report, and the report's expiry. |
+| The reference model and the monitor | They follow the changes of rules 31, 32 and 34. | Equal to the specification |
+| `layout/tests/change.rs` | Removing a switch retires its block, instead of restoring the earlier digest. | Stricter: it still checks that digest, and that such a change is refused. |
+| `unreachable_area_delays_no_other_*` | It expects `NOT SENT` instead of `NOT REACHED`. | Equal |
+| `crossing/routes.rs`, Python's `device_model.py` | They also require the permitted distance, and that an open ends no stop. | Stricter |
+| `.ci/run` | Two complementary filters divide the Rust tests. | Equal |
+| The history checker's queue | A block that the request itself releases no longer proves that a ticket is not due. | It follows the order within a request. |
+| The history checker's withholdings | An open that skips a session implies an earlier one. | Needed, as seed 5000020768 shows. It also allows a withholding from the last answer before a key rotation, where no open may have been lost. |
+| Both checkers, in a controlled block | `is_stopped` needs no stop order, and `Unknown` may hide a `Clear`. | Rule 33 requires it, and the checks of proofs judge those replies instead. Other blocks are judged as before. |
+| The second checker, under control | Serial numbers may have gaps, and a block that was ever clamped is exempt from the check of fairness. | **Weaker** than without control. The conformance tests still compare both exactly. |
+| The simulator's last availability check | Its timeout grows by one longest switch movement per area. | Equal without switches |
+| The simulator's seeds with switches | Six of seven run at ticks of 16 ms or more. | They cover shorter ticks less. The other seeds are unchanged. |
+| The load generator's stuck sensors | None sticks in a controlled block. | Equal without control. So no scenario has a passage over such a block. |
+| `controller-obeys-one-replica.patch` | `switch_command` must find it instead of `switch_movement`. | Equal: `executed-while-moving.patch` still tests the latter. |
