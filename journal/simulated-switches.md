@@ -23,6 +23,8 @@ The seeds found no defect in the service or the client. They found these in the 
 
 - The history checker took a ticket for available although its leg needed another position of a clamped switch (about 5% of seeds).
 - It inferred an open with a lost answer only before a request, not before an open that skips a session (1 of 1,500 seeds).
+- The simulator did not tell the checker of pauses and partitions, which can end a confirmation window early (1 of 2,500 seeds).
+- A train that had just restarted counted as holding one block, and so never gave a blocked switch a new command (1 of 2,500).
 - The final availability check lifted restrictions once, but rule 24 can refuse a lift without a serial. It now repeats them.
 - That of networks gave a restarted train's neighbour 8 s, but rule 23 withholds the blocks for 7 steps, each a little over 1 s (6 seeds of one search).
 

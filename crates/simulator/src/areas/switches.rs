@@ -12,6 +12,8 @@ use vumara_protocol::{DeviceClass, ReplicaMask};
 
 /// The mean time between two restarts of a controller, if there are failures.
 const RESTART_INTERVAL_US: Micros = 2_000 * MILLISECOND;
+/// Covers an area's restart, a new session and a request.
+const REPLY_DELAY_US: Micros = 2_000 * MILLISECOND;
 
 /// A block's controller and its sensor have different processes, so that they can be in different epochs.
 fn get_process_index(position: u32) -> usize {
@@ -118,6 +120,8 @@ impl Railway {
             train.intention.destination = train.get_front();
         }
         self.wait_until("the staff's work ends", |it| !it.switches.has_work());
+        // An area that has just restarted may hold blocks for a train that has no reply of it yet.
+        self.run_for(REPLY_DELAY_US);
         self.wait_until("each train holds one block", |it| {
             (it.trains.iter().zip(&it.processes)).all(|(train, process)| {
                 let held = train.list_held_segments(process);
