@@ -181,3 +181,5 @@ It only read the changes, and seeded no defect. Nothing became weaker without ne
 | The simulator's seeds with switches | Six of seven run at ticks of 16 ms or more. | They cover shorter ticks less. The other seeds are unchanged. |
 | The load generator's stuck sensors | None sticks in a controlled block. | Equal without control. So no scenario has a passage over such a block. |
 | `controller-obeys-one-replica.patch` | `switch_command` must find it instead of `switch_movement`. | Equal: `executed-while-moving.patch` still tests the latter. |
+| The simulator's history check | A stall of at least 1 s excuses an early end of a confirmation window. | **Weaker**, and needed, as seed 6000030162 shows. An early end is safe, and a late one is still checked. |
+| `LoadConfig::expects_takeovers` | It cancels a derailment in a block whose controller has been unanswered for 1 s. | **Weaker** in `vumara dev`, which alone sets it. Elsewhere only a confirmed takeover cancels one. |
