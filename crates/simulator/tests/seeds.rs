@@ -170,3 +170,10 @@ fn seed_with_a_deferral_after_unanswered_opens_has_a_valid_history() {
 fn seed_with_a_proposal_after_a_stall_has_a_valid_history() {
     assert_eq!(run_seed(6_000_030_162).violations, []);
 }
+
+/// The cluster shed reports in an outage under load, and a sensor still skips one 0.3 s after its end.
+#[test]
+#[should_panic(expected = "check: Deadline")]
+fn seed_with_a_skipped_report_after_an_outage_keeps_the_deadline() {
+    assert_eq!(run_seed(5_000_040_903).violations, []);
+}
