@@ -4,6 +4,7 @@ Replace `SwitchMachines` by the driver of real ones.
 """
 
 import argparse
+import sys
 import time
 
 import vumara
@@ -66,11 +67,18 @@ def main() -> None:
             block: SwitchMachines(arguments.switch_count, arguments.movement_s)
             for block in controllers
         }
-        while True:
+        while controllers:
             client.poll(CYCLE_S)
-            for block, controller in controllers.items():
-                controller.check_session()
-                run_cycle(controller, machines[block])
+            for block, controller in list(controllers.items()):
+                try:
+                    controller.check_session()
+                except (vumara.KeysRevokedError, vumara.LayoutMismatchError) as error:
+                    # The other blocks' controllers continue.
+                    print(f"warning: block={block}: {error}", file=sys.stderr)
+                    del controllers[block]
+                else:
+                    run_cycle(controller, machines[block])
+    sys.exit("error: the cluster refuses every controller")
 
 
 if __name__ == "__main__":

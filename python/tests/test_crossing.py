@@ -181,6 +181,12 @@ def test_failed_attempt_gives_its_blocks_back(script, cause):
         assert script.get_requests()[0] == Wait((0, 2), 2)
 
 
+def test_attempt_keeps_a_block_whose_switch_is_moving(script):
+    script.start_attempt()
+    script.accept_request(1, is_stopped=True)
+    assert script.get_requests() == [ATTEMPT[0], None]
+
+
 def test_derived_request_has_the_lifetime_of_the_applications_request(script):
     script.planner.request_path(PATH, [1, 4])
     script.clock.now_ms += 15_000

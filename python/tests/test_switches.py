@@ -21,6 +21,7 @@ from test_recovery import STOP_ORDER_ID
 from vumara import (
     Client,
     ConfigError,
+    KeysRevokedError,
     SensorState,
     commands,
     load_cluster,
@@ -207,6 +208,20 @@ def test_train_is_permitted_only_over_a_proven_switch_while_2_replicas_lie(tmp_p
             pytest.raises(ConfigError, match="no switch controller"),
         ):
             client.add_controllers([cluster.config.get_dispatcher_device(4)], TIMEOUT_S)
+
+        # A refused device of a key file does not keep the other blocks from their controllers.
+        revoked_device = cluster.config.get_dispatcher_device(4)
+        revocation = commands.RevokeKeys(commands.DispatcherDevice(4))
+        junction.execute_command(revocation, 1)
+        assert isinstance(junction.execute_command(revocation), commands.KeysRevoked)
+        run_vumara(cluster, "keys issue --dispatcher 4 --generation 0 --output revoked.keys")
+        revoked_keys = load_device_keys(cluster.directory / "revoked.keys", cluster.config)
+        with Client(cluster.config, revoked_keys | {keys.device: keys}) as client:
+            with pytest.raises(KeysRevokedError):
+                client.add_controllers([revoked_device], TIMEOUT_S)
+            controllers = client.add_controllers([revoked_device, keys.device], TIMEOUT_S)
+            assert list(controllers) == [JUNCTION]
+
         example = [sys.executable, REPOSITORY / "python/examples/control_switches.py"]
         example += [".", "next.keys", "--movement-s=0.1"]
         process = stack.enter_context(subprocess.Popen(example, cwd=cluster.directory))

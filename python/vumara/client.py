@@ -17,7 +17,7 @@ from .connection import Connection
 from .controller import Controller
 from .device import Clock, Device, DeviceContext, PendingInput
 from .dispatcher import Dispatcher, may_lack_reports
-from .errors import ConfigError
+from .errors import ConfigError, KeysRevokedError, LayoutMismatchError
 from .flow import Copies, RoundTrips, compute_backoff_ms, compute_report_share, find_third_highest
 from .heights import CertifiedHeights
 from .keys import parse_key_response, unwrap_key
@@ -152,6 +152,8 @@ class Client:
         """Start the switch controllers `devices`, such as a key file's, and return them by block.
 
         It waits for their sessions, which state the blocks. After a timeout, call it again.
+        A controller whose keys are revoked or whose block is retired is logged and left out, so
+        that the other blocks keep theirs. If all are refused, it raises the first one's error.
         """
         controllers = [
             known
@@ -159,12 +161,21 @@ class Client:
             else self._add_device(Controller, device, None)
             for device in devices
         ]
-        self.wait_for_answers(*controllers, timeout_s=timeout_s)
-        by_block = {}
+        self.wait_until(lambda: not any(it.is_waiting for it in controllers), timeout_s)
+        by_block, refusals = {}, []
         for controller in controllers:
+            try:
+                controller.check_session()
+            except (KeysRevokedError, LayoutMismatchError) as error:
+                refusals.append(error)
+                continue
             if controller.block is None:
                 raise ConfigError(f"device={controller.keys.device} is no switch controller")
             by_block[controller.block] = controller
+        if refusals and not by_block:
+            raise refusals[0]
+        for refusal in refusals:
+            logging.getLogger("vumara").warning("a controller is left out: %s", refusal)
         return by_block
 
     def add_train(self, train: int, layout: str | os.PathLike[str] | bytes | None = None) -> Train:

@@ -173,7 +173,10 @@ class Controller(Device):
         reported = self._reported
         if reported is None or not observation.has_same_contents(reported):
             return True
-        is_awaited = self.pending is not None and self._is_current(reported)
+        is_awaited = self.pending is not None and (
+            self._is_current(reported)
+            or self._clock() < self.pending.first_sent_ms + COMMAND_LIFETIME_MS
+        )
         age_ms = observation.observed_ms - reported.observed_ms
         return age_ms >= self.cluster.report_interval_ms and not is_awaited and not self._offer
 

@@ -86,9 +86,9 @@ class _Area:
 
     @property
     def has_stopped_block(self) -> bool:
-        """Whether it shows a stopped block, of which the other areas know nothing."""
-        reply = self.train.reply
-        return reply is not None and any(block.is_stopped for block in reply.authority)
+        """Whether a block is stopped and not provisional. The other areas know nothing of it."""
+        blocks = self.train.reply.authority if self.train.reply else ()
+        return any(it.is_stopped and it.segment // 2 not in self.provisional_links for it in blocks)
 
     def get_detection(self, segment: int) -> Detection:
         """Return the detection of a held segment."""
