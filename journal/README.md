@@ -98,6 +98,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [simulation](simulation.md) †: deterministic simulation of a cluster.
 - [simulated-operations](simulated-operations.md): upgrades, recoveries and areas in the simulator.
 - [simulated-switches](simulated-switches.md): switches in the simulator, and what a seed costs.
+- [switches-under-load](switches-under-load.md): switch machines in the simulated railway, and the figures of switch control.
 - [model-check](model-check.md) †: the model check and the fuzz targets.
 - [harness](harness.md): fault injection into real processes.
 - [byzantine-faults](byzantine-faults.md) †: the behaviours of a lying replica.
