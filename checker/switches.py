@@ -6,7 +6,7 @@ from functools import partial
 
 import numpy as np
 
-from .commands import Command, create_recovery_operation
+from .commands import RECOVERY_DEVICE, Command, create_recovery_operation
 from .encoding import (
     CLEAR,
     OCCUPIED,
@@ -284,14 +284,23 @@ class SwitchChecker:
         position = operation.earliest
         withholdings = self.holdings.withholdings.get(block, ())
         min_height, max_height = self.bound_release_height(block, position)
+        recovery_stops = [
+            each
+            for each in self.holdings.effects.general_stops
+            if each.origin.operation.device == RECOVERY_DEVICE
+        ]
         if reply[0] == "Execute" and reply[1][1]:
+            if any(position in each.certain for each in recovery_stops):
+                self.add_violation("rules", operation, "it moves a switch under a recovery's stop")
             self.detections.add_dated_claim(operation, block, 1 << CLEAR, min_height, INFINITY)
             if any(position in each.certain for each in withholdings):
                 self.add_violation(
                     "exclusion", operation, f"it moves a switch of the withheld {block=}"
                 )
-        may_be_withheld = any(position in each.possible for each in withholdings)
-        if reply[0] == "Deferred" and TRAILED not in detections and not may_be_withheld:
+        may_be_barred = any(position in each.possible for each in withholdings) or any(
+            position in each.possible for each in recovery_stops
+        )
+        if reply[0] == "Deferred" and TRAILED not in detections and not may_be_barred:
             allowed = 1 << CLEAR | 1 << OCCUPIED | 1 << UNKNOWN
             last_height = self.find_last_simultaneous_height(max_height)
             self.detections.add_dated_claim(operation, block, allowed, 0, last_height - 1)

@@ -31,3 +31,10 @@ Each implementer read the rules for a counterexample. The first five cases chang
 | A train that restarts before its switch has moved waits for the withholding, and a jam gets no retry while the block is held. | None. The train can release the block, or staff can clamp. |
 
 A reading of the device layer found one more. Controllers have dispatchers' identifiers, and rule 14 counted them, so a single dispatcher could never have lifted a recovery's stop.
+
+## What a tester found on processes
+
+| Case | Options | Choice |
+|---|---|---|
+| A cut-off epoch gave a train a passage over a switch, and the new epoch then carried a recovered command that moved it. | Remove the positions of recovered commands; defer all movements under the recovery's stop | The latter. It also covers a new `MoveSwitch`, and no holder has to release its block. |
+| After a radio outage, a proof that is only older than the request stops a train that stands on the switch. | An unconfirmed state for entered blocks | Open. It errs on the safe side, and the fix changes the validity of a permission in both clients. |

@@ -337,6 +337,11 @@ CASES: dict[str, tuple[Callable[[], HistoryBuilder], Script, Script, Script, str
         answer_report(RIGHT, encode_execute(6, None, epoch=1)),
         answer_report(RIGHT, encode_execute(5, None)), "rules",
     ),
+    "stop of a recovery": (
+        build_recovered, do_nothing,
+        answer_report(WRONG, DEFERRED),
+        answer_report(WRONG, encode_execute(6, epoch=1)), "rules",
+    ),
     "shown record": (
         build_moving, do_nothing,
         lambda it: show_switches(it, WRONG, encode_command(5)),

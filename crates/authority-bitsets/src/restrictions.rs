@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use vumara_authority::{
     BlockId, ChangeConflict, Creation, DispatcherId, MAX_INHERITED_BLOCK_COUNT,
-    MAX_STORED_RESTRICTION_BLOCK_COUNT, Restriction, RestrictionId, RestrictionKind,
+    MAX_STORED_RESTRICTION_BLOCK_COUNT, Recovery, Restriction, RestrictionId, RestrictionKind,
     RestrictionRecord, Succession, TrainId,
 };
 
@@ -122,6 +122,12 @@ pub(crate) struct Restrictions {
 }
 
 impl Restrictions {
+    /// Whether the `StopAll` of a recovery exists.
+    pub(crate) fn has_recovery_stop(&self) -> bool {
+        (self.stop_orders.iter().take_while(|it| it.0.is_none()))
+            .any(|it| self.entries[&it.1].owner == Recovery::OWNER)
+    }
+
     pub(crate) fn count_owned(&self, owner: DispatcherId) -> u32 {
         self.owned_counts.get(&owner).copied().unwrap_or(0)
     }

@@ -176,7 +176,8 @@ impl BitsetAuthority {
         let judged_ms = self.time_ms.max(header.detection_timestamp_ms);
         let may_move = self.detect_blocks(&[block], judged_ms).clear != 0
             && !self.is_awaiting_clear(block)
-            && !self.planes.get_bit(Plane::Withheld, block);
+            && !self.planes.get_bit(Plane::Withheld, block)
+            && !self.restrictions.has_recovery_stop();
         let is_executable = command.positions.iter().all(|position| {
             may_move
                 && report.detections[usize::from(position.switch_index)] != SwitchDetection::Trailed

@@ -61,6 +61,15 @@ impl RestrictionStore {
         self.owned_counts.resize(next.dispatcher_count as usize, 0);
     }
 
+    /// Whether the `StopAll` of a recovery exists.
+    pub fn has_recovery_stop(&self) -> bool {
+        let mut general_stops = self
+            .stop_index
+            .iter()
+            .take_while(|(train, _)| train.is_none());
+        general_stops.any(|(_, id)| self.records[id].owner == Recovery::OWNER)
+    }
+
     pub fn export_records(&self) -> Vec<RestrictionRecord> {
         self.iter_records(MIN_ID).cloned().collect()
     }

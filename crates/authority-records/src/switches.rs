@@ -328,6 +328,7 @@ pub fn execute_report(
         get_detection(position) == SwitchDetection::Position(position.position_index)
     };
     if is_free_for_movement(state, block, header.detection_timestamp_ms.max(time_ms))
+        && !state.restrictions.has_recovery_stop()
         && !command.positions.iter().any(is_trailed)
     {
         SwitchReply::Execute(command)

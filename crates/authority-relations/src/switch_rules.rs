@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use vumara_authority::{
-    BlockId, CLAMP_SPEED_KMH, CommandRefusal as Refusal, Detection, HeldBlock, SegmentId,
+    BlockId, CLAMP_SPEED_KMH, CommandRefusal as Refusal, Detection, HeldBlock, Recovery, SegmentId,
     SwitchCommand, SwitchDetection, SwitchObservation, SwitchPosition, SwitchRecord, SwitchReply,
     SwitchReport, SwitchReportHeader, TrainId,
 };
@@ -70,6 +70,7 @@ impl Database {
         let may_move = self.select_detection(block, judged_at_ms) == Detection::Clear
             && !self.is_reported_before_release(block)
             && self.withholdings.get(block).is_none()
+            && !(self.stops_all.iter()).any(|id| self.restrictions[id].owner == Recovery::OWNER)
             && !is_trailed;
         if may_move {
             SwitchReply::Execute(SwitchCommand::clone(command))

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use vumara_authority::{
-    BlockId, Configuration, DispatcherId, Passage, Restriction, RestrictionId, RestrictionRecord,
-    TrainId,
+    BlockId, Configuration, DispatcherId, Passage, Recovery, Restriction, RestrictionId,
+    RestrictionRecord, TrainId,
 };
 
 const PAGE_BLOCK_COUNT: usize = 256;
@@ -145,6 +145,11 @@ impl RestrictionTable {
         let train_stop = find_lowest_value(&self.train_stops, train, RestrictionId(0));
         let global_stop = self.global_stops.first().copied();
         train_stop.into_iter().chain(global_stop).min()
+    }
+
+    /// Whether the `StopAll` of a recovery exists.
+    pub fn has_recovery_stop(&self) -> bool {
+        (self.global_stops.iter()).any(|id| self.records[id].owner == Recovery::OWNER)
     }
 
     pub fn get_record(&self, id: RestrictionId) -> Option<&RestrictionRecord> {

@@ -71,6 +71,7 @@ impl Tables {
     fn may_move(&self, block: BlockId, judged_at_ms: u64) -> bool {
         self.blocks.get_detection(block, judged_at_ms) == Detection::Clear
             && !self.blocks.is_awaiting_clear(block)
+            && !self.restrictions.has_recovery_stop()
             && (self.withholdings.get_withholding(block, self.batch_time_ms)).is_none()
     }
 

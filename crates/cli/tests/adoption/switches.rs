@@ -174,11 +174,14 @@ fn controller_moves_its_switch_through_restarts_and_a_recovery() {
             switch_index: 0,
             position_index: 0,
         };
-        wait_until("both dispatchers have moved the switch", || {
-            (dispatchers.iter_mut()).any(|it| {
-                it.send_command(&command, TIMEOUT).unwrap().reply == CommandReply::Applied
-            })
-        });
+        // No switch moves under the recovery's stop.
+        for command in [command, Command::Lift { id: HOLD_ID }] {
+            wait_until("both dispatchers have sent the command", || {
+                (dispatchers.iter_mut()).any(|it| {
+                    it.send_command(&command, TIMEOUT).unwrap().reply == CommandReply::Applied
+                })
+            });
+        }
         machine.wait_for_commands(&[1, 1, 0]);
     });
     assert_eq!((controller.get_epoch(), gateway.stop().get_epoch()), (1, 1));

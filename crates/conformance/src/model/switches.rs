@@ -1,9 +1,9 @@
 //! Rules 31 to 34.
 
 use vumara_authority::{
-    BlockId, BlockRecord, CommandRefusal as Refusal, Detection, SegmentId, SwitchCommand,
-    SwitchDetection, SwitchObservation, SwitchPosition, SwitchRecord, SwitchReply, SwitchReport,
-    SwitchReportHeader,
+    BlockId, BlockRecord, CommandRefusal as Refusal, Detection, Recovery, Restriction, SegmentId,
+    SwitchCommand, SwitchDetection, SwitchObservation, SwitchPosition, SwitchRecord, SwitchReply,
+    SwitchReport, SwitchReportHeader,
 };
 
 use super::{Model, refuse_if};
@@ -188,6 +188,8 @@ impl Model {
         let lead_ms = header.detection_timestamp_ms.saturating_sub(time_ms);
         self.get_detection(block, lead_ms) == Detection::Clear
             && self.find_withholding(block).is_none()
+            && !(self.state.restrictions.iter())
+                .any(|it| it.owner == Recovery::OWNER && it.restriction == Restriction::StopAll)
             && (self.state.releases.iter())
                 .all(|it| it.block != block || it.released_at_ms < time_ms - u64::from(age_ms))
     }

@@ -144,6 +144,7 @@ macro_rules! for_all_vectors {
             control_begins_without_a_movement
             controller_is_no_second_dispatcher
             contradicted_clamp_is_deleted
+            stop_of_a_recovery_defers_switch_commands
             clamp_deletes_the_proposals_for_its_switch
             release_cancels_a_movement
             deferred_command_ends_if_its_positions_are_shown

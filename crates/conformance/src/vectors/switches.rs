@@ -336,6 +336,27 @@ pub fn controller_is_no_second_dispatcher(subject: Subject) {
     fixture.expect_applied(1, &lift_restriction(0));
 }
 
+/// Rule 31: an earlier epoch may still permit a train on sight, until dispatchers lift the recovery's stop.
+pub fn stop_of_a_recovery_defers_switch_commands(subject: Subject) {
+    let mut fixture = start_junction(subject);
+    fixture.impose_restriction(0, Restriction::StopAll);
+    fixture.confirm_command(&build_switch_move(1));
+    expect_command(&mut fixture, Position(0), &[1]);
+    fixture.apply_recovery(Recovery {
+        epoch: 1,
+        may_have_lost_answers: true,
+        fence_duration_ms: 0,
+    });
+    for _ in 0..2 {
+        fixture.advance_time(1);
+        fixture.report([1], Clear);
+    }
+    let reply = report_switch(&mut fixture, Position(0), None);
+    assert_eq!(reply, SwitchReply::Deferred);
+    fixture.confirm_command(&lift_restriction(u32::MAX));
+    expect_command(&mut fixture, Position(0), &[1]);
+}
+
 /// Rule 27: control begins without a movement under a train that is permitted.
 pub fn control_begins_without_a_movement(subject: Subject) {
     for (position_index, is_stopped) in [(0, true), (1, false)] {

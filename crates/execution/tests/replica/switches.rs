@@ -496,5 +496,18 @@ fn a_recovered_epoch_keeps_the_controller_and_gives_its_command_a_new_serial() {
         SwitchReply::Deferred
     );
     junction.report_clear();
+    assert_eq!(
+        junction.report_switch(Position(0), None),
+        SwitchReply::Deferred
+    );
+    let id = vumara_authority::RestrictionId(u32::MAX);
+    for device in &DISPATCHERS[..2] {
+        let (lift, height) = (
+            create_command(*device, 0, &Command::Lift { id }),
+            junction.get_height(),
+        );
+        junction.execute_input(edit_header(&lift, |it| it.reference_height = height));
+    }
+    junction.report_clear();
     assert!(junction.fetch_command() > serial);
 }

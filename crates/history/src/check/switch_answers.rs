@@ -1,11 +1,13 @@
 //! Rules 31 and 32: checks the answers to controllers.
 
 use super::position::{Position, Window};
+use super::recovery_steps::RECOVERY_OWNER;
 use super::sensors::{Claim, Observation, ReadPoint};
 use super::switch_reports::{Controller, ControllerStep, has_switch};
 use super::{KnownState, Promise, Statistics};
 use vumara_authority::{
-    BlockId, Detection, Serial, SwitchCommand, SwitchDetection, SwitchPosition, SwitchReply,
+    BlockId, Detection, Restriction, Serial, SwitchCommand, SwitchDetection, SwitchPosition,
+    SwitchReply,
 };
 
 /// What a controller's earlier answers say about the present one.
@@ -97,7 +99,26 @@ impl AnswerCheck<'_> {
             || (switches.moves.iter_overlapping(block.0, since)).any(|it| positions == [it.value.0])
     }
 
+    /// Iterates over whether each recovery's `StopAll` exists, if that is known.
+    fn iter_recovery_stops(&self) -> impl Iterator<Item = Option<bool>> {
+        let (known_state, position) = (self.known_state, self.read_point.position);
+        known_state
+            .context
+            .options
+            .recoveries
+            .iter()
+            .map(move |recovery| {
+                (known_state
+                    .directives
+                    .get_restriction(recovery.stop_order, position))
+                .evaluate(|it| it.value == Some((RECOVERY_OWNER, &Restriction::StopAll)))
+            })
+    }
+
     fn check_movement(&self, positions: &[SwitchPosition]) {
+        if self.iter_recovery_stops().any(|it| it == Some(true)) {
+            self.report_violation(Promise::Switches, "a recovery's stop defers every movement");
+        }
         let (known_state, block, position) =
             (self.known_state, self.block, self.read_point.position);
         let layout = known_state
@@ -133,6 +154,7 @@ impl AnswerCheck<'_> {
         let (known_state, block) = (self.known_state, self.block);
         if !(self.step.report.detections).contains(&SwitchDetection::Trailed)
             && !(known_state.holdings).may_be_withheld(None, block, self.read_point.position)
+            && self.iter_recovery_stops().all(|it| it == Some(false))
         {
             let claim = Claim {
                 clear_heights: known_state.find_awaiting_clear_heights(block, &self.read_point),

@@ -278,7 +278,18 @@ fn command_that_a_fence_rules_out_breaks_exclusion() {
             script.report_for(3);
             script.execute_report(BLOCK.0, CLEAR);
         }
+        let id = vumara_authority::RestrictionId(u32::MAX);
+        script.confirm_command(&Command::Lift { id });
         script.report_switch(OTHER, None);
+    });
+}
+
+#[test]
+fn command_under_the_stop_of_a_recovery_is_detected() {
+    assert_detected(Promise::Switches, "a recovery's stop", |script| {
+        script.execute_move(EASTBOUND_TRAIN, 4);
+        (script.service).recover(script.service.clone_machine(), false, 130_000);
+        script.alter_switch_reply(OTHER, build_execute(1, 1));
     });
 }
 
