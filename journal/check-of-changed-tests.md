@@ -116,7 +116,7 @@ the earlier changes since `b7aab04` that are named below. It ran only the tests 
 Weaker, and not restored:
 
 - `resumed_replica_abstains_*` allows 300 ms instead of 200. Phases 0 and 1 take 260 and 204 ms.
-- `seed_with_a_late_report_after_an_outage_*` is no longer an expected failure, but [nothing was fixed](deadline-tail.md#a-late-report-after-an-outage).
+- `seed_with_a_late_report_after_an_outage_*` passed for a while, and is an expected failure again: [nothing was fixed](deadline-tail.md#a-late-report-after-an-outage).
 - The old near-capacity workload, which ignores receipts, is still an expected failure.
 - `gateway.rs` allows 2 copies a second of an ignored report instead of 0.6, as receipts intend. Its short stall lasts 200 ms, because with 320 ms its precondition fails: the stalled replica gets inputs.
 - `catch_up` waits a checkpoint interval and 1 s, up to 9 s instead of 3 s, if a replica has diverged. That replica needs it, but the others get it too.

@@ -99,4 +99,4 @@ of 13 core-hours without a failure was at `0db79e0`, before that limit existed. 
 
 At `a9d97a82`, a sensor of seed 2,031,171,061 waited 1,103 ms after an outage of 3.3 s, on the national network with 2 liars and 15,000 reports a second. The open ticks took 500 ms.
 The outage's reports then left in batches of about 4,096 for 600 ms, and the sensor was answered with the last of them. No fix was made. Later changes
-moved the seed's longest wait to 730 ms, so it no longer shows the cause. A named schedule with outages of 2 to 5 s reached at most 810 ms in 40 runs.
+moved the seed's longest wait to 730 ms, and still later ones back to just over 1 s, so its test is an expected failure again. A named schedule with outages of 2 to 5 s reached at most 810 ms in 40 runs.

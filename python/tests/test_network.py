@@ -199,6 +199,9 @@ def test_stop_order_follows_a_train_across_the_border_and_through_a_restart(rail
         railway.wait_until(lambda train=train: train.replies[1])
         railway.request_path(0, EASTBOUND[6:])
         train.wait_for_answers(TIMEOUT_S)
+        assert railway.list_permitted(0) == []
+        # That wait omits the release if its area takes over 1 s.
+        railway.wait_until(lambda: railway.list_permitted(0) or railway.list_held(0, 1) == [6])
         assert (railway.list_permitted(0), railway.list_held(0, 1)) == ([], [6])
     railway.execute_command(1, commands.Lift(1))
     railway.wait_for_permission(0, EASTBOUND[6:])

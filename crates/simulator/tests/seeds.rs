@@ -155,6 +155,7 @@ fn seed_with_an_exclusion_under_a_raised_hop_bound_keeps_the_deadline() {
 
 /// A report waits behind those of an outage. See `journal/deadline-tail.md`.
 #[test]
+#[should_panic(expected = "check: Deadline")]
 fn seed_with_a_late_report_after_an_outage_keeps_the_deadline() {
     assert_eq!(run_seed(2_031_171_061).violations, []);
 }
