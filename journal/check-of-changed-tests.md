@@ -163,7 +163,7 @@ A second model that did not write them read the removed lines since `b7aab04` in
 
 A model that wrote none of them read every removed or changed line of the tests, checkers, oracles and scenarios since `04cd1097`, including the
 [changes against races](#changes-against-races). That table's verdicts are correct. Edits that follow a new signature or field are left out.
-It only read the changes, and seeded no defect. Nothing became weaker without need, so nothing was restored.
+It only read the changes, and seeded no defect. It restored none of the weaker ones.
 
 | Test or check | Change | Verdict |
 |---|---|---|
@@ -183,3 +183,7 @@ It only read the changes, and seeded no defect. Nothing became weaker without ne
 | `controller-obeys-one-replica.patch` | `switch_command` must find it instead of `switch_movement`. | Equal: `executed-while-moving.patch` still tests the latter. |
 | The simulator's history check | A stall of at least 1 s excuses an early end of a confirmation window. | **Weaker**, and needed, as seed 6000030162 shows. An early end is safe, and a late one is still checked. |
 | `LoadConfig::expects_takeovers` | It cancels a derailment in a block whose controller has been unanswered for 1 s. | **Weaker** in `vumara dev`, which alone sets it. Elsewhere only a confirmed takeover cancels one. |
+| The simulator's last check of a network's switches | It first runs for 2 s more, so that a restarted train has its replies. | Equal: that time precedes the check. |
+| Three tests of a controller after a recovery, and both checkers | The tests lift the recovery's stop before a movement, and the checkers accept `Deferred` under it. | Equal under the changed rule 31. A movement under that stop is now a violation. |
+| `test_stop_order_follows_a_train_across_the_border_*` | It waits for the release. | Equal: no block may be permitted meanwhile. |
+| `seed_with_a_late_report_after_an_outage_keeps_the_deadline` | It passed at `04cd1097`, and is now an expected failure. | **Weaker.** The README lists the miss, which is not fixed. |
