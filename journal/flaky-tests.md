@@ -17,12 +17,19 @@
 | `an_upgraded_cluster_recovers_*` | On 2 cores that compilers shared, ordering stalled for 10 s. | The console's default `--timeout-s` of 10 | The tests' consoles wait for 60 s or more. |
 | `shares_of_a_network_merge_*` | On 2 cores that compilers shared, start-up took 30 s. | The machines' common start was 15 s ahead. | 4 s for each replica |
 
+## Unchanged
+
+Two tests reached their limits of 120 s once, at a load average of 400 on 32 cores. The harness had deleted its files, so a stall of the product is not ruled out.
+
+- `test_recovery_follows_a_replaced_key_and_an_upgrade`: its upgrade takes over 2,048 ticks, so ticks of 58 ms instead of 4 ms would explain it. Another test of upgrades took 212 s instead of 34 s in that run.
+- `trains_pass_moved_and_failed_switches_*`: no repair ended. A controller moves a switch only on an answer within 1 s, so slower answers would explain it. It then passed 12 times, in 9 to 11 s each.
+
 ## Load in CI
 
 - Cluster tests get half of the cores, and the simulator's tests run beside them under `nice`. Before, they shared all cores equally, in addition to pytest's workers.
 - The build's output is synced before the tests start, and has no line tables.
 - `cargo test --no-run` writes no dep-info file for `vumara`, so a harness test that ran before any Python test built 43 crates again, and replaced the program under the other tests. CI now runs `cargo build` first.
-- Pytest keeps only the directories of failed tests.
+- Pytest keeps only the directories of failed tests. The temporary files of 10 Rust threads and 4 Python workers peaked at 2.2 GB, sampled every 15 s.
 
 ## Not chosen
 
