@@ -10,7 +10,7 @@
 |---|---|---|---|
 | `a_sensor_that_has_adopted_*` | Its logs: ready at height 0, and killed 0.3 s later | A new replica is ready before the first batch, and `recover` refuses an epoch without one. Two more Rust tests and one case had the same race. | The first start of an epoch waits for a stable checkpoint. |
 | Recoveries from 4 survivors, in Python and `one_area_recovers_while_*` | By reading | An answer needs only 5 replicas, so two survivors could still have empty logs. | The first start waits until each replica takes part. |
-| `removal_stops_the_train_next_door_*` | The second dispatcher's reply had an expiry 31 s before its batch, and 60 s after the cluster's start. | The first guess, an expired proposal, was wrong. The confirmation had the earliest date, as a command does whose session takes 7 s to open, and the cluster was older than the window. All clusters were about 10 times slower for 100 s, until a test that syncs 7 copies of the program ended. The disk is an unlikely cause: 33 tests of recovery and backup passed while 20 GB were written and synced. | A window of 1 h, and less load in CI |
+| `removal_stops_the_train_next_door_*` | The second dispatcher's reply had an expiry 31 s before its batch. With a window of 1 h it failed again at a load average of 400, with an expiry 14 s before its batch. | The first guess, an expired proposal, was wrong. So was the second, that a longer window helps. Both replies fit a command without a valid date, as one has whose session takes over 7 s to open, and which confirms nothing by design. The session's duration was not logged. All clusters were about 10 times slower for 100 s, until a test that syncs 7 copies of the program ended. The disk is an unlikely cause: 33 tests of recovery and backup passed while 20 GB were written and synced. | Only less load in CI. Every test with two consoles still needs answers within 7 s. |
 | `power_loss_of_one_area_spares_*` | 6 runs on a busy machine had 1 to 6 border crossings, and it requires one. No log of the failure remained. | The run ended after a duration. | `until.border_crossing_count` |
 | `console_and_audit_continue_*` | By reading. No log of the failure remained. | After a stall an observer disputes times, and a query by time then includes those batches. | The test accepts what is marked as disputed. |
 | `test_an_observer_follows_to_another_release_*` | It failed after 95 s, at a load average of 200. | Its sensors reported once, and a report expires after 60 s. | It repeats the reports. |
@@ -23,6 +23,8 @@ Two tests reached their limits of 120 s once, at a load average of 400 on 32 cor
 
 - `test_recovery_follows_a_replaced_key_and_an_upgrade`: its upgrade takes over 2,048 ticks, so ticks of 58 ms instead of 4 ms would explain it. Another test of upgrades took 212 s instead of 34 s in that run.
 - `trains_pass_moved_and_failed_switches_*`: no repair ended. A controller moves a switch only on an answer within 1 s, so slower answers would explain it. It then passed 12 times, in 9 to 11 s each.
+
+In that run, `one_thread_serves_many_trains_*` and `opposing_trains_share_single_track_*` reached their limits of 60 s for a permission, which lasts 4 s there. Their cause was not traced.
 
 ## Load in CI
 

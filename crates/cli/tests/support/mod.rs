@@ -26,8 +26,7 @@ pub fn create_id(index: usize) -> ReplicaId {
     ReplicaId::new(index).unwrap()
 }
 
-/// Returns parameters with which no proposal expires. A console whose session takes 7 s to open
-/// gives its command the earliest date, which confirms nothing after `confirmation_window_ms`.
+/// Returns parameters with which no proposal expires on a slow machine.
 pub fn create_parameters() -> Parameters {
     Parameters {
         confirmation_window_ms: 3_600_000,
