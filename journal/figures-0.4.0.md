@@ -4,11 +4,11 @@ The manual states current figures without commits. These are the builds that it 
 
 | Figures | Commit |
 |---|---|
-| [Waits, costs, capacity and overload](../docs/performance.md) | `e3f0f26d` and `376bb6af` |
+| [Waits, cores and memory at 1x](../docs/performance.md#waits-at-1x-direct) | `d46a7367` |
+| [Disk writes, capacity and overload](../docs/performance.md) | `e3f0f26d` and `376bb6af` |
 | Their rows on notifications, idle replicas and real time | `c6828d06` |
 | [Upgrade and recovery](../docs/performance.md#upgrade-and-recovery) | The upgrade: `c40cd502` with the notification after the last batch. The recovery: `65e86031`. |
-| [The continental network](../docs/performance.md#networks) | `4c49ec51` |
+| [The continental network](../docs/performance.md#networks) | `72603dfc`, with the later changes of its load generator |
 | Version 0.3.0, for comparison | `b7aab04` |
 | [The drawn schedule of 420 s](../docs/guarantees.md#results) | `a85d7ad` |
-| [The model tester's 6 runs](../docs/guarantees.md#results) | `5617cbc1` |
-| [The search of 4,000 seeds](../docs/simulation.md#results) | `c49e0402` |
+| [The model tester's 6 runs](../docs/guarantees.md#results), and [the search of seeds](../docs/simulation.md#results) | `232e2d98` |
