@@ -5,6 +5,7 @@ Expected: key files from before, between and after the replacements work in both
 observer, from the original cluster file. The thief's keys open no session.
 """
 
+import itertools
 import json
 import shutil
 import struct
@@ -94,9 +95,10 @@ def check_replacements(arguments):
             train.send_move([0])
             client.wait_for_answers(train, timeout_s=30)
         cluster.start_observer()
+        identifiers = itertools.count(8)
 
         def has_recorded_order():
-            run_checked(cluster, "dispatch", "stop-train", "1", "--id=8")
+            run_checked(cluster, "dispatch", "stop-train", "1", f"--id={next(identifiers)}")
             return cluster.run("audit", "export", "--allow-gaps").stdout
 
         is_recorded = wait_until(has_recorded_order, 60)
