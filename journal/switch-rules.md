@@ -38,3 +38,6 @@ A reading of the device layer found one more. Controllers have dispatchers' iden
 |---|---|---|
 | A cut-off epoch gave a train a passage over a switch, and the new epoch then carried a recovered command that moved it. | Remove the positions of recovered commands; defer all movements under the recovery's stop | The latter. It also covers a new `MoveSwitch`, and no holder has to release its block. |
 | After a radio outage, a proof that is only older than the request stops a train that stands on the switch. | An unconfirmed state for entered blocks | Open. It errs on the safe side, and the fix changes the validity of a permission in both clients. |
+
+Seed 6,100,000,153 then permitted a train over a moving switch. A change had retired its block during the movement, and with it the pending command. The switch had not yet unlocked, so the
+successor's controller reported a position. A controller now reports none during a movement that it has not begun. Refusing the change while a command is pending was the alternative, but a dead controller would then prevent it for ever.

@@ -100,8 +100,9 @@ class Controller(Device):
 
         Call this on each change, and several times per report interval. A change is sent at once,
         and otherwise one report per interval. Trains stop if the calls do. The switches of
-        `running_command` are reported in no position, since they may unlock at any time. A call
-        while a session opens is ignored.
+        `running_command` are reported in no position, since they may unlock at any time. Pass
+        `Undetected` for any other switch whose machine is running, as for an earlier process's
+        command. A call while a session opens is ignored.
         """
         self._record_observation(_check_detections(detections))
 

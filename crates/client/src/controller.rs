@@ -79,8 +79,14 @@ impl Controller {
             self.discard_session_state();
             return self.last_ticket.advance();
         }
+        // The movement may be for a retired block's command, which delays no proof of this block.
+        let is_foreign_movement = is_moving && self.begun_serial.is_none();
+        let mask_position = |detection: &SwitchDetection| match detection {
+            SwitchDetection::Position(_) if is_foreign_movement => SwitchDetection::Undetected,
+            _ => *detection,
+        };
         let report = SwitchReport {
-            detections: detections.to_vec(),
+            detections: detections.iter().map(mask_position).collect(),
             executed_serial: self.begun_serial.filter(|_| !is_moving),
         };
         let is_unchanged = (self.observation.as_ref()).is_some_and(|it| it.report == report);

@@ -160,6 +160,12 @@ fn seed_with_a_late_report_after_an_outage_keeps_the_deadline() {
     assert_eq!(run_seed(2_031_171_061).violations, []);
 }
 
+/// A change retired a block whose switch had begun to move, and its successor's controller proved the old position.
+#[test]
+fn seed_with_a_moving_switch_in_a_retired_block_permits_no_train() {
+    assert_eq!(run_seed(6_100_000_153).violations, []);
+}
+
 /// A restarted train's open skipped sessions, and the checker overlooked the withholding of the lost opens.
 #[test]
 fn seed_with_a_deferral_after_unanswered_opens_has_a_valid_history() {
