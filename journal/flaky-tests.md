@@ -16,6 +16,9 @@
 | `test_an_observer_follows_to_another_release_*` | It failed after 95 s, at a load average of 200. | Its sensors reported once, and a report expires after 60 s. | It repeats the reports. |
 | `an_upgraded_cluster_recovers_*` | On 2 cores that compilers shared, ordering stalled for 10 s. | The console's default `--timeout-s` of 10 | The tests' consoles wait for 60 s or more. |
 | `shares_of_a_network_merge_*` | On 2 cores that compilers shared, start-up took 30 s. | The machines' common start was 15 s ahead. | 4 s for each replica |
+| `replaced_key_files_authenticate_devices` | Its second `stop-train` was refused. | A retry loop reused the restriction's identifier. | A new one each time |
+| `test_stop_order_follows_a_train_across_*` | A block was still held after `wait_for_answers`. | That call omits a release whose area takes over 1 s. | It waits for the release, and permits nothing meanwhile. |
+| `stop_of_a_dead_area_applies_after_a_restart_*` | By reading. It timed out without a permission. | The area was killed when a dispatcher saw the release, perhaps before the train had the answer that ends its stored stop. | It waits for that answer. |
 
 ## Unchanged
 

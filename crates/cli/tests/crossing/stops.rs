@@ -63,6 +63,11 @@ fn stop_of_a_dead_area_applies_after_a_restart_until_the_area_certifies_its_end(
     assert_eq!(network.send_command(0, 0, &LIFT), CommandReply::Applied);
     train.wait_for_permission_end(Some(4));
     train.wait_for_holdings(&network, &[0, 2]);
+    // A dispatcher can see the release before the train does, which keeps its stored stop until then.
+    wait_until("the area has answered the train's release", || {
+        train.run_cycle();
+        train.client.get_planner().find_stop_to_store(AreaId(0)) == Some(false)
+    });
     network.kill_area(0);
     train = train.restart_after_exit(&network);
     train.wait_for_permission_end(Some(4));
