@@ -166,6 +166,13 @@ fn seed_with_a_moving_switch_in_a_retired_block_permits_no_train() {
     assert_eq!(run_seed(6_100_000_153).violations, []);
 }
 
+/// A restarted train has sent an area no request, so it never checks whether that has a newer epoch.
+#[test]
+#[should_panic(expected = "check: Availability")]
+fn seed_with_a_restart_in_a_cut_off_epoch_strands_no_block() {
+    assert_eq!(run_seed(9_200_000_019).violations, []);
+}
+
 /// A restarted train's open skipped sessions, and the checker overlooked the withholding of the lost opens.
 #[test]
 fn seed_with_a_deferral_after_unanswered_opens_has_a_valid_history() {
