@@ -187,3 +187,5 @@ It only read the changes, and seeded no defect. It restored none of the weaker o
 | Three tests of a controller after a recovery, and both checkers | The tests lift the recovery's stop before a movement, and the checkers accept `Deferred` under it. | Equal under the changed rule 31. A movement under that stop is now a violation. |
 | `test_stop_order_follows_a_train_across_the_border_*` | It waits for the release. | Equal: no block may be permitted meanwhile. |
 | `seed_with_a_late_report_after_an_outage_keeps_the_deadline` | It passed at `04cd1097`, and is now an expected failure. | **Weaker.** The README lists the miss, which is not fixed. |
+
+The author of none of them read the diffs of "Changes against races", and agrees with that list. The changes for a recovery's stop, and the last three rows of [flaky-tests](flaky-tests.md#causes), had no second reader.

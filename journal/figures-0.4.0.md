@@ -11,4 +11,4 @@ The manual states current figures without commits. These are the builds that it 
 | [The continental network](../docs/performance.md#networks) | `72603dfc`, with the later changes of its load generator |
 | Version 0.3.0, for comparison | `b7aab04` |
 | [The drawn schedule of 420 s](../docs/guarantees.md#results) | `a85d7ad` |
-| [The model tester's 6 runs](../docs/guarantees.md#results), and [the search of seeds](../docs/simulation.md#results) | `232e2d98` |
+| [The model tester's 6 runs](../docs/guarantees.md#results), and [the search of seeds](../docs/simulation.md#results) | `e4323835` |

@@ -173,6 +173,13 @@ fn seed_with_a_restart_in_a_cut_off_epoch_strands_no_block() {
     assert_eq!(run_seed(9_200_000_019).violations, []);
 }
 
+/// A sensor is asked for 4 observations after 3 notifications. The cause is not traced.
+#[test]
+#[should_panic(expected = "check: NotificationLoad")]
+fn seed_with_slow_execution_requests_one_observation_per_notification() {
+    assert_eq!(run_seed(5_200_002_780).violations, []);
+}
+
 /// A restarted train's open skipped sessions, and the checker overlooked the withholding of the lost opens.
 #[test]
 fn seed_with_a_deferral_after_unanswered_opens_has_a_valid_history() {
