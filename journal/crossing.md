@@ -59,3 +59,9 @@ would merge the hubs into one group, which one thread must simulate. 300 trains 
 
 `scenarios/containment.toml` ran once with all 84 replicas on one shared 32-core machine, in an optimized development build: 50 crossings in 60 s, no violation, collision or deadlock, and a longest wait of 168 ms
 in `unaffected_requests`.
+
+## A kept block after its stop
+
+In seed 4,200,000,110, a stopped train reverses, and the client keeps its last block beyond the border for the stop. No request omits that block, so it stays *reached*. The application then names
+it again, after a gap. The client gives no reached block back, and the area refuses every request with `HeldBlockAfterGap`. Seed 4,200,000,156 ends in the same refusal.
+Not tried: a segment stops being reached when the application's path omits it, in `mark_stale_segments` after its check of the first segment, and likewise in Python.

@@ -180,6 +180,20 @@ fn seed_with_slow_execution_requests_one_observation_per_notification() {
     assert_eq!(run_seed(5_200_002_780).violations, []);
 }
 
+/// The block that a train keeps for a stop stays reached, so it is not given back. See `journal/crossing.md`.
+#[test]
+#[should_panic(expected = "check: Availability")]
+fn seed_with_a_kept_block_of_a_stop_extends_after_the_lift() {
+    assert_eq!(run_seed(4_200_000_110).violations, []);
+}
+
+/// The cluster keeps ordering. Whether the schedule or the product prevents the upgrade is not traced.
+#[test]
+#[should_panic(expected = "check: Progress")]
+fn seed_with_a_paused_replica_confirms_its_upgrade() {
+    assert_eq!(run_seed(8_200_000_074).violations, []);
+}
+
 /// A restarted train's open skipped sessions, and the checker overlooked the withholding of the lost opens.
 #[test]
 fn seed_with_a_deferral_after_unanswered_opens_has_a_valid_history() {
