@@ -19,6 +19,7 @@
 | `replaced_key_files_authenticate_devices` | Its second `stop-train` was refused. | A retry loop reused the restriction's identifier. | A new one each time |
 | `test_stop_order_follows_a_train_across_*` | A block was still held after `wait_for_answers`. | That call omits a release whose area takes over 1 s. | It waits for the release, and permits nothing meanwhile. |
 | `stop_of_a_dead_area_applies_after_a_restart_*` | By reading. It timed out without a permission. | The area was killed when a dispatcher saw the release, perhaps before the train had the answer that ends its stored stop. | It waits for that answer. |
+| `test_sensors_send_the_third_lowest_share_*` | 29 reports against a limit of 28, in virtual time | Each sensor starts with a random credit. | Evenly spread credits, and the same limits |
 
 ## Unchanged
 

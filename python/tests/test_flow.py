@@ -123,6 +123,9 @@ def test_lost_copies_of_distant_replicas_are_repaired_beside_3_near_ones(network
 )
 def test_sensors_send_the_third_lowest_share_to_all_replicas(network, throttling_count, expected):
     sensors = start_sensors(network, 4)
+    # The count depends on the initial credits, which are otherwise random.
+    for index, sensor in enumerate(sensors):
+        sensor._share_credit = 64 * index
     network.configure_replicas(execution_ms=1_500, delay_ms=1_500)
     network.configure_replicas(range(throttling_count), report_share=64)
     # The command keeps the receipts recent.
