@@ -18,6 +18,8 @@ from .errors import ConfigError, EncodingError
 from .statement_files import encode_statement_file, list_statement_files, load_stored_statements
 
 RETRY_INTERVAL_MS = 1_000
+PROBE_BYTES = 4_096
+"""A smaller file may fit into the metadata of a full file system."""
 FAILURE_WARNINGS = {
     ".link": "a restart would trust replaced keys until this link is stored",
     ".manifest": "sensors do not report, and a restart would trust the previous epoch, until this"
@@ -37,20 +39,23 @@ def find_stop_file(cluster: Cluster, device: int) -> Path | None:
     return directory and directory / f"{cluster.cluster_id.hex()}-{device}.stop"
 
 
+def has_stop_file(file: Path) -> bool:
+    """Return whether the result of `find_stop_file` exists, or may exist because `stat` fails."""
+    try:
+        file.stat()
+    except OSError as error:
+        return not isinstance(error, FileNotFoundError)
+    return True
+
+
 def load_stored_links(cluster: Cluster) -> Cluster:
     """Return `cluster` after the manifests and links in its `link_directory`.
 
-    Raises `ConfigError` if one is damaged, or if no further one could be stored.
+    Raises `ConfigError` if one is damaged.
     """
     directory = cluster.link_directory
     if directory is None:
         return cluster
-    existing = directory if os.path.exists(directory) else directory.parent
-    if not (os.access(existing, os.W_OK) and existing.is_dir()):
-        raise ConfigError(
-            f"{directory}: cannot store links, so a restart would trust replaced keys;"
-            " set VUMARA_LINK_DIRECTORY to a writable directory"
-        )
     cluster = load_stored_statements(cluster)
     while True:
         file = directory / _get_file_name(cluster, cluster.configuration_number + 1)
@@ -68,9 +73,12 @@ class LinkWriter:
     """Writes links and statements on a thread, which starts with the first one."""
 
     def __init__(self, cluster: Cluster) -> None:
+        """Make the loaded files durable. Raises `ConfigError` if no further one could be stored."""
         epochs = (epoch for _, _, epoch, _ in list_statement_files(cluster))
         self.stored_epoch = max([cluster.epoch, *epochs])
         """The epoch in which the client would restart."""
+        if cluster.link_directory is not None:
+            _probe_directory(cluster.link_directory)
         # Each file with its content, or `None` to delete it, and the epoch that it stores.
         self._files: deque[tuple[Path, bytes | None, int]] = deque()
         self._executor = ThreadPoolExecutor(1, "link-store")
@@ -128,6 +136,7 @@ class LinkWriter:
                 if content is None:
                     file.unlink(missing_ok=True)
                 else:
+                    _create_directory(file.parent)
                     _replace_file(file, content)
             except OSError as error:
                 warning = FAILURE_WARNINGS[self._files[-1][0].suffix]
@@ -139,8 +148,28 @@ class LinkWriter:
             self._files.popleft()
 
 
+def _probe_directory(directory: Path) -> None:
+    """Write, sync and delete a file in `directory`, or in its parent if it is missing."""
+    existing = directory if os.path.exists(directory) else directory.parent
+    file = existing / f".probe{secrets.token_hex(8)}"
+    try:
+        _replace_file(file, secrets.token_bytes(PROBE_BYTES))
+        file.unlink()
+    except OSError as error:
+        raise ConfigError(
+            f"{directory}: cannot store links, so a restart would trust replaced keys:"
+            f" {error.strerror}; set VUMARA_LINK_DIRECTORY to a writable directory"
+        ) from None
+
+
+def _create_directory(directory: Path) -> None:
+    # The parent of an existing directory may be unreadable, or on a read-only file system.
+    if not directory.is_dir():
+        directory.mkdir(exist_ok=True)
+        _sync_directory(directory.parent)
+
+
 def _replace_file(file: Path, content: bytes) -> None:
-    file.parent.mkdir(exist_ok=True)
     temporary_file = file.with_name(f".tmp{secrets.token_hex(8)}")
     try:
         with temporary_file.open("xb") as writer:
@@ -150,11 +179,14 @@ def _replace_file(file: Path, content: bytes) -> None:
         temporary_file.replace(file)
     finally:
         temporary_file.unlink(missing_ok=True)
+    _sync_directory(file.parent)
+
+
+def _sync_directory(directory: Path) -> None:
     # Other systems cannot open a directory.
     if os.name == "posix":
-        for directory in file.parents[:2]:
-            descriptor = os.open(directory, os.O_RDONLY)
-            try:
-                os.fsync(descriptor)
-            finally:
-                os.close(descriptor)
+        descriptor = os.open(directory, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)

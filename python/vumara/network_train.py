@@ -14,7 +14,7 @@ from .crossing import NetworkBlock, Planner
 from .device import Clock
 from .errors import ConfigError, EncodingError
 from .layout import compute_distance_m
-from .link_store import find_stop_file
+from .link_store import find_stop_file, has_stop_file
 from .movement import MAX_PATH_LENGTH, TrainReply
 from .network import Area, Network, NetworkSegment
 from .train import collect_marks
@@ -39,7 +39,7 @@ class _AreaClient(Client):
     def load_stop(self, train: AreaTrain) -> bool:
         """Return whether the area was stopping `train` when an earlier process ended."""
         file = find_stop_file(self.cluster, train.keys.device)
-        self._has_saved_stop = file is not None and file.exists()
+        self._has_saved_stop = file is not None and has_stop_file(file)
         return self._has_saved_stop
 
     def save_stop(self, train: AreaTrain, is_stopping: bool | None) -> None:

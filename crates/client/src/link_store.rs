@@ -16,10 +16,12 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{collections::BTreeMap, collections::VecDeque, fs};
 
-use rustix::fs::{Access, access};
 use vumara_authority::Encoding;
 use vumara_change::SignedLink;
-use vumara_config::{ConfigError, StatementFile, Visibility, replace_file, sync_parent_directory};
+use vumara_config::{
+    ConfigError, StatementFile, Visibility, create_missing_directory, probe_directory,
+    replace_file, sync_parent_directory,
+};
 use vumara_protocol::{DeviceId, SignedStatement, StatementError};
 
 use crate::Client;
@@ -59,11 +61,7 @@ impl LinkStore {
     pub fn open(directory: &Path, client: &mut Client) -> Result<Self, ConfigError> {
         let (store, result) = Self::load(directory, client);
         result?;
-        let existing = match directory.exists() {
-            true => directory.join("."),
-            false => directory.with_file_name("."),
-        };
-        access(existing, Access::WRITE_OK).map_err(|error| {
+        probe_directory(directory).map_err(|error| {
             let message = format!(
                 "cannot store links, so a restart would trust replaced keys: {error}; set \
                  VUMARA_LINK_DIRECTORY to a writable directory"
@@ -133,10 +131,11 @@ impl LinkStore {
         (self.directory).join(format!("{}-{train}.stop", client.get_cluster().id))
     }
 
-    /// Returns whether the area of `client` was stopping `train` when an earlier process ended.
+    /// Returns whether the area of `client` was stopping `train` when an earlier process ended, or
+    /// may have been because the file cannot be examined.
     pub fn has_stop(&mut self, client: &Client, train: DeviceId) -> bool {
         let path = self.get_stop_path(client, train);
-        *(self.saved_stops.entry(train)).or_insert_with(|| path.exists())
+        *(self.saved_stops.entry(train)).or_insert_with(|| path.try_exists().unwrap_or(true))
     }
 
     /// Stores whether the area of `client` is stopping `train`, like a link.
@@ -247,8 +246,7 @@ impl Writer {
     fn write_file(&self, write: &PendingWrite) -> Result<(), ConfigError> {
         let directory = &self.directory;
         let write_bytes = |path: &Path, bytes: &[u8]| {
-            (fs::create_dir_all(directory).and_then(|()| sync_parent_directory(directory)))
-                .map_err(|error| ConfigError::new(path, error))?;
+            create_missing_directory(directory).map_err(|error| ConfigError::new(path, error))?;
             replace_file(path, Visibility::Public, |file| file.write_all(bytes))
         };
         match write {

@@ -10,8 +10,8 @@ use vumara_change::PublishedChange;
 use vumara_protocol::{Cluster, ClusterId, SignedStatement, StatementError};
 
 use crate::{
-    ClusterConfig, ClusterDirectory, ConfigError, read_statements, sync_parent_directory,
-    write_statements,
+    ClusterConfig, ClusterDirectory, ConfigError, create_missing_directory, read_statements,
+    sync_parent_directory, write_statements,
 };
 
 const MANIFEST_EXTENSION: &str = "manifest";
@@ -84,8 +84,7 @@ impl StatementFile {
             (statement.cluster_id, statement.key_set, statement.epoch);
         let path = directory.join(format!("{cluster_id}-{key_set}-{epoch}.{extension}"));
         let describe_error = |error| ConfigError::new(&path, error);
-        (fs::create_dir_all(directory).and_then(|()| sync_parent_directory(directory)))
-            .map_err(describe_error)?;
+        create_missing_directory(directory).map_err(describe_error)?;
         match read_statements(&path).is_ok_and(|stored| stored == statements) {
             // Its writer has synced the content, but perhaps not the directory yet.
             true => sync_parent_directory(&path).map_err(describe_error),

@@ -197,6 +197,31 @@ pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
     File::open(path.with_file_name("."))?.sync_all()
 }
 
+/// Durably creates `directory` if it is missing. The parent of an existing one is not opened, since it
+/// may be unreadable, or on a read-only file system.
+pub fn create_missing_directory(directory: &Path) -> io::Result<()> {
+    if directory.is_dir() {
+        return Ok(());
+    }
+    fs::create_dir_all(directory)?;
+    sync_parent_directory(directory)
+}
+
+/// Writes, syncs and deletes a file in `directory`, or in its parent if it is missing. That also makes
+/// the other entries durable, whose writer may have been killed before its sync.
+pub fn probe_directory(directory: &Path) -> io::Result<()> {
+    /// A smaller file may fit into the metadata of a full file system.
+    const PROBE_BYTES: usize = 4_096;
+    let existing = match directory.exists() {
+        true => directory.to_owned(),
+        false => directory.with_file_name("."),
+    };
+    let (file, path) = tempfile::NamedTempFile::new_in(existing)?.into_parts();
+    write_and_sync(file, |writer| writer.write_all(&[0xff; PROBE_BYTES]))?;
+    sync_parent_directory(&path)?;
+    path.close()
+}
+
 /// Creates a TOML file. Refuses to overwrite one.
 pub fn write_toml(
     path: &Path,
