@@ -485,7 +485,7 @@ fn the_version_changes_with_the_peer_protocol_and_the_stored_formats() {
     );
     assert_eq!(
         (text.split(['+', '\n']).next().unwrap(), formats),
-        ("vumara 0.4.0", (5, 4, 4))
+        ("vumara 0.5.0", (6, 5, 5))
     );
 }
 

@@ -16,7 +16,7 @@ use vumara_protocol::{
 };
 
 /// The version of this encoding. Links refuse a peer that uses another.
-pub const PEER_PROTOCOL_VERSION: u16 = 5;
+pub const PEER_PROTOCOL_VERSION: u16 = 6;
 
 /// In [`Heartbeat::vote_ids`], states that the epoch began under version 1, and that no applied tick
 /// has a batch. Unlike a field, it adds nothing to later heartbeats.
@@ -151,11 +151,13 @@ pub enum SetVersion {
     V3,
     /// Forms batches of [`BatchVersion::V4`].
     V4(OwnerStatement),
+    /// Forms batches of [`BatchVersion::V5`].
+    V5(OwnerStatement),
 }
 
 impl Default for SetVersion {
     fn default() -> Self {
-        Self::V4(OwnerStatement::default())
+        Self::V5(OwnerStatement::default())
     }
 }
 
@@ -166,6 +168,7 @@ impl SetVersion {
             Self::V2 => BatchVersion::V2,
             Self::V3 => BatchVersion::V3,
             Self::V4(_) => BatchVersion::V4,
+            Self::V5(_) => BatchVersion::V5,
         }
     }
 }
@@ -211,8 +214,9 @@ impl BorshDeserialize for InputSet {
             0 => SetVersion::V2,
             1 => SetVersion::V3,
             2 => SetVersion::V4(OwnerStatement::deserialize_reader(reader)?),
+            3 => SetVersion::V5(OwnerStatement::deserialize_reader(reader)?),
             _ => {
-                let message = format!("flags={flags} of an input set must be at most 5");
+                let message = format!("flags={flags} of an input set must be at most 7");
                 return Err(io::Error::new(io::ErrorKind::InvalidData, message));
             }
         };
@@ -235,7 +239,7 @@ impl InputSet {
     /// Returns what the owner states about itself, unless the set is of an earlier version.
     pub fn get_statement(&self) -> Option<&OwnerStatement> {
         match &self.version {
-            SetVersion::V4(statement) => Some(statement),
+            SetVersion::V4(statement) | SetVersion::V5(statement) => Some(statement),
             _ => None,
         }
     }

@@ -35,7 +35,7 @@ pub use handoff::{Arrival, ConnectionId, Outbox, Received};
 pub use registry::{Implementation, UnknownImplementation};
 pub use snapshot_work::{SnapshotRound, SnapshotWork};
 pub use state::{
-    CheckpointJob, ExecutedBatch, STATE_VERSIONS, StateMachine, create_genesis, export_snapshot,
-    import_snapshot, read_snapshot_chain, read_snapshot_changes, read_snapshot_version,
-    replace_snapshot_changes,
+    CheckpointJob, EXPORTED_STATE_VERSIONS, ExecutedBatch, STATE_VERSIONS, StateMachine,
+    create_genesis, export_snapshot, import_snapshot, read_snapshot_chain, read_snapshot_changes,
+    read_snapshot_version, replace_snapshot_changes,
 };

@@ -29,6 +29,8 @@ pub enum BatchVersion {
     V3,
     /// Adds the [`OwnerStatements`].
     V4,
+    /// Differs from version 4 only in the rules that execute it.
+    V5,
 }
 
 impl BatchVersion {
@@ -38,7 +40,7 @@ impl BatchVersion {
     }
 
     fn from_bits(bits: u32) -> io::Result<Self> {
-        let mut versions = [Self::V1, Self::V2, Self::V3, Self::V4].into_iter();
+        let mut versions = [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5].into_iter();
         versions.find(|it| it.to_bits() == bits).ok_or_else(|| {
             let message = format!("version_bits={bits:#x} of a batch name no known version");
             io::Error::new(io::ErrorKind::InvalidData, message)
@@ -136,7 +138,7 @@ impl Batch {
             },
             parent,
             restart_nonces,
-            version: BatchVersion::V4,
+            version: BatchVersion::V5,
             aged_height,
             statements: OwnerStatements::default(),
             inputs,
@@ -174,10 +176,10 @@ impl Batch {
         self.into_version(BatchVersion::V2)
     }
 
-    /// Returns this batch in version 4 with `statements`.
+    /// Returns this batch in the current version with `statements`.
     #[must_use]
     pub fn with_statements(self, statements: OwnerStatements) -> Self {
-        Self { statements, ..self }.into_version(BatchVersion::V4)
+        Self { statements, ..self }.into_version(BatchVersion::V5)
     }
 
     /// Returns a batch of the same version and parent with other `inputs`, and so another digest.

@@ -237,7 +237,7 @@ fn assert_version_is_kept(old_version: u8) {
         *copy.0.lock() = disk.0.lock().clone();
         assert_eq!(open_intact_log(&copy).unwrap().1.last().unwrap().tick, tick);
     }
-    assert_eq!(read_version(), 4);
+    assert_eq!(u32::from(read_version()), vumara_storage::FORMAT_VERSION);
 }
 
 #[test]

@@ -189,10 +189,11 @@ impl Ledger {
     /// with one nor a later tick, and a replica that applies its ticks after the upgrade forms the
     /// same batches. Version 4 lasts for the period, so that no batch omits the period's clocks.
     fn find_version(&self, sets: &[&Arc<InputSet>]) -> BatchVersion {
-        if self.clocks.readings_ms.iter().any(Option::is_some) {
-            return BatchVersion::V4;
-        }
-        (sets.iter().map(|set| set.version.to_batch_version())).fold(BatchVersion::V2, Ord::max)
+        let min_version = match self.clocks.readings_ms.iter().any(Option::is_some) {
+            true => BatchVersion::V4,
+            false => BatchVersion::V2,
+        };
+        (sets.iter().map(|set| set.version.to_batch_version())).fold(min_version, Ord::max)
     }
 }
 

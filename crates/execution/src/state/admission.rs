@@ -2,11 +2,13 @@
 
 use super::batch::Verdict;
 use super::clock::Timestamps;
+use super::rules_version::RulesVersion;
 use super::session::{Session, is_state_change};
 use super::table::{DeviceTable, TableWriter};
 use vumara_protocol::{BatchId, Input, LayoutTag, Outcome};
 
 pub(super) struct Admission<'a> {
+    pub(super) version: RulesVersion,
     pub(super) batch: BatchId,
     pub(super) layout_tags: &'a [LayoutTag],
     pub(super) timestamps: Timestamps<'a>,

@@ -9,8 +9,8 @@ use super::requests::execute_requests;
 use crate::ExecutionError;
 use std::sync::Arc;
 use vumara_authority::{
-    Authority, BlockId, Command, CommandReply, ControllerPayload, Controllers, Device,
-    DispatcherId, Encoding, Report, SensorState, SwitchReportHeader, TrainId,
+    Authority, BlockId, CommandReply, ControllerPayload, Controllers, Device, DispatcherId,
+    Encoding, Report, SensorState, SwitchReportHeader, TrainId,
 };
 use vumara_change::{ClusterCommand, CommandContext, Configurations};
 use vumara_protocol::frame::Acknowledgement;
@@ -139,6 +139,7 @@ impl<'a> BatchRun<'a> {
         let time_ms = clock.get_time_ms(batch.height);
         Self {
             admission: Admission {
+                version: state.version,
                 batch,
                 layout_tags: &state.layout_tags,
                 timestamps: Timestamps {
@@ -158,7 +159,7 @@ impl<'a> BatchRun<'a> {
                 table: &state.table,
                 time_ms,
                 last_answers: &mut state.last_answers,
-                monitor: &mut state.monitor,
+                monitor: state.monitor.as_mut(),
                 watcher: state.watcher.as_mut(),
                 executed,
                 decision: Vec::new(),
@@ -231,7 +232,7 @@ impl<'a> BatchRun<'a> {
 
     fn apply_reports(&mut self, reports: &[Report]) {
         self.authority.apply_reports(reports);
-        self.recorder.monitor.apply_reports(reports);
+        (self.recorder.monitor.iter_mut()).for_each(|monitor| monitor.apply_reports(reports));
         self.recorder
             .call_watcher(|watcher, context| watcher.handle_reports(context, reports));
     }
@@ -280,9 +281,7 @@ impl<'a> BatchRun<'a> {
         }
         if let (Outcome::SessionOpened, DeviceClass::Train(train)) = (verdict.outcome, class) {
             let reply = self.authority.open_session(TrainId(train));
-            self.recorder
-                .monitor
-                .check_opening(TrainId(train), &reply)?;
+            (self.recorder).call_monitor(|it| it.check_opening(TrainId(train), &reply))?;
             self.recorder.call_watcher(|watcher, context| {
                 watcher.handle_description(context, TrainId(train), &reply);
             });
@@ -312,7 +311,7 @@ impl<'a> BatchRun<'a> {
             detection_timestamp_ms: timestamps.date_request(input.header.reference_height),
         };
         let reply = self.authority.apply_switch_report(&header, report);
-        (self.recorder.monitor).check_switch_report(&header, report, &reply)?;
+        (self.recorder).call_monitor(|it| it.check_switch_report(&header, report, &reply))?;
         self.recorder.call_watcher(|watcher, context| {
             watcher.handle_switch_report(context, input, block, payload.observation_height, &reply)
         });
@@ -328,7 +327,7 @@ impl<'a> BatchRun<'a> {
         input: &Input,
         dispatcher: DispatcherId,
     ) -> Result<(), ExecutionError> {
-        let Ok(command) = Command::decode(input.payload()) else {
+        let Some(command) = self.admission.version.decode_command(input.payload()) else {
             if let Ok(command) = ClusterCommand::decode(input.payload()) {
                 self.cluster_commands
                     .push((input_index, dispatcher, command));
@@ -345,9 +344,7 @@ impl<'a> BatchRun<'a> {
         self.recorder
             .call_watcher(|watcher, context| watcher.prepare_command(context.monitor, &command));
         let reply = self.authority.apply_command(&header, &command);
-        self.recorder
-            .monitor
-            .check_command(dispatcher, &command, &reply)?;
+        (self.recorder).call_monitor(|it| it.check_command(dispatcher, &command, &reply))?;
         self.recorder.call_watcher(|watcher, context| {
             watcher.handle_command(context, input, &command, &reply)
         });

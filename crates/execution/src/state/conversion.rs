@@ -1,16 +1,19 @@
-//! Converts the replicated state between the formats of two releases, at an upgrade.
+//! Passes the replicated state between two releases, at an upgrade.
 //!
-//! The newer of the two converts, in either direction. This release is the first that can be
-//! upgraded while it runs, so it exchanges only its own format. One that raises the format adds its
-//! predecessor's to [`STATE_VERSIONS`], and to both functions.
+//! This release reads the state of its predecessor, and writes only its own format, whose rules
+//! the predecessor lacks. One that raises the format changes [`STATE_VERSIONS`] and both functions.
 
-use super::image::FORMAT_VERSION;
+use super::rules_version::RulesVersion;
 use crate::ExecutionError;
 use std::ops::RangeInclusive;
+use vumara_authority::{Encoding, Snapshot};
 use vumara_protocol::SnapshotImage;
 
-/// The formats that [`export_snapshot`] writes and [`import_snapshot`] reads.
-pub const STATE_VERSIONS: RangeInclusive<u8> = FORMAT_VERSION..=FORMAT_VERSION;
+/// The formats that [`import_snapshot`] reads.
+pub const STATE_VERSIONS: RangeInclusive<u8> = RulesVersion::V4 as u8..=RulesVersion::CURRENT as u8;
+/// The formats that [`export_snapshot`] writes.
+pub const EXPORTED_STATE_VERSIONS: RangeInclusive<u8> =
+    RulesVersion::CURRENT as u8..=RulesVersion::CURRENT as u8;
 
 /// Returns `image` in the format `state_version`, for the incoming program.
 ///
@@ -20,23 +23,37 @@ pub fn export_snapshot(
     image: &SnapshotImage,
     state_version: u8,
 ) -> Result<SnapshotImage, ExecutionError> {
-    check_version(image.bytes.first().copied())?;
-    check_version(Some(state_version))?;
-    Ok(image.clone())
+    check_version(Some(state_version), EXPORTED_STATE_VERSIONS)?;
+    check_version(image.bytes.first().copied(), STATE_VERSIONS)?;
+    Ok(match image.bytes[0] == RulesVersion::V4 as u8 {
+        true => convert_to_version_5(image),
+        false => image.clone(),
+    })
 }
 
-/// Returns the outgoing program's `image` in this release's format. The result must depend only on
-/// `image`, because the replicas compare it.
+/// An image ends with its snapshot, to which version 5 adds fields that start empty.
+fn convert_to_version_5(image: &SnapshotImage) -> SnapshotImage {
+    let (empty, mut earlier_fields) = (Snapshot::default(), Vec::new());
+    RulesVersion::V4.encode_snapshot(&empty, &mut earlier_fields);
+    let added_fields = &empty.encode()[earlier_fields.len()..];
+    let parts = [&[RulesVersion::V5 as u8], &image.bytes[1..], added_fields];
+    SnapshotImage::new(image.checkpoint.batch, parts.concat())
+}
+
+/// Returns the outgoing program's `image` in a format that this release restores. The result must
+/// depend only on `image`, because the replicas compare it.
+///
+/// A state of version 4 stays as it is until the first batch of version 5, as in an audit log.
 pub fn import_snapshot(image: SnapshotImage) -> Result<SnapshotImage, ExecutionError> {
-    check_version(image.bytes.first().copied())?;
+    check_version(image.bytes.first().copied(), STATE_VERSIONS)?;
     Ok(image)
 }
 
-fn check_version(version: Option<u8>) -> Result<(), ExecutionError> {
+fn check_version(version: Option<u8>, expected: RangeInclusive<u8>) -> Result<(), ExecutionError> {
     match version.unwrap_or(0) {
-        version if STATE_VERSIONS.contains(&version) => Ok(()),
+        version if expected.contains(&version) => Ok(()),
         version => Err(ExecutionError::InvalidSnapshot(format!(
-            "state_version={version}, expected {STATE_VERSIONS:?}"
+            "state_version={version}, expected {expected:?}"
         ))),
     }
 }

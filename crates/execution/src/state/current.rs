@@ -1,11 +1,11 @@
-//! A state of the current version, which the voted rules execute under the safety monitor.
+//! A state of version 4 or later. In the current version, the voted rules execute it under the safety monitor.
 
 use super::checkpoint::ImageEncoder;
 use super::clock::LogicalClock;
 use super::image::{ImageReader, ImageWriter};
+use super::rules_version::RulesVersion;
 use super::table::DeviceTable;
 use super::{ExecutedBatch, LastAnswers, batch};
-use crate::error::catch_panic;
 use crate::watcher::{Context, Watcher};
 use crate::{ExecutionError, Implementation};
 use std::sync::Arc;
@@ -17,6 +17,7 @@ use vumara_protocol::{Batch, BatchId, Cluster, DeviceId, DeviceRoster, LayoutTag
 const MIN_PARALLEL_COPY_DEVICE_COUNT: u32 = 1 << 18;
 
 pub(super) struct CurrentState {
+    pub(super) version: RulesVersion,
     pub(super) roster: DeviceRoster,
     /// In logical time.
     pub(super) configuration: Configuration,
@@ -28,7 +29,8 @@ pub(super) struct CurrentState {
     pub(super) table: Arc<DeviceTable>,
     pub(super) last_answers: LastAnswers,
     pub(super) authority: Box<dyn Authority>,
-    pub(super) monitor: SafetyMonitor,
+    /// See [`RulesVersion::restore_rules`].
+    pub(super) monitor: Option<SafetyMonitor>,
     pub(super) configurations: Configurations,
     /// See [`list_retired_flags`].
     pub(super) retired_flags: Vec<bool>,
@@ -70,7 +72,10 @@ impl CurrentState {
             })
             .map_err(InvalidSnapshot)?;
         let (configuration, snapshot) = (state.configuration, state.snapshot);
+        let (authority, monitor) =
+            (state.version).restore_rules(implementation, &configuration, &snapshot);
         Ok(Self {
+            version: state.version,
             roster,
             implementation: implementation.clone(),
             layout_tags: configurations.list_layout_tags(),
@@ -78,8 +83,8 @@ impl CurrentState {
             clock: state.clock,
             table,
             last_answers: state.last_answers,
-            authority: catch_panic(|| Ok(implementation.restore(&configuration, &snapshot)))?,
-            monitor: SafetyMonitor::restore(&configuration, &snapshot),
+            authority,
+            monitor,
             retired_flags: list_retired_flags(&configuration.layout),
             configuration,
             configurations,
@@ -87,20 +92,37 @@ impl CurrentState {
         })
     }
 
-    /// It takes linear time.
-    pub(super) fn create_watcher(&self) -> Watcher {
+    /// Continues under the current rules. It takes linear time, unless they run already.
+    pub(super) fn upgrade_rules(&mut self) -> Result<(), ExecutionError> {
+        if self.version < RulesVersion::CURRENT {
+            let snapshot = self.authority.export_snapshot();
+            (snapshot.validate(&self.configuration))
+                .map_err(|error| ExecutionError::InvalidSnapshot(error.to_string()))?;
+            self.version = RulesVersion::CURRENT;
+            self.import_snapshot(&snapshot);
+        }
+        Ok(())
+    }
+
+    /// It takes linear time. The watcher reads the monitor's tables, so earlier rules have none.
+    pub(super) fn create_watcher(&self) -> Option<Watcher> {
         let context = Context {
             layout: &self.configuration.layout,
             roster: &self.roster,
             table: &self.table,
-            monitor: &self.monitor,
+            monitor: self.monitor.as_ref()?,
             time_ms: self.clock.get_time_ms(self.last_batch.height),
         };
         let devices = (self.roster.initial_counts()[0]..).map(DeviceId);
         let decisions = (devices.zip(&self.last_answers))
             .filter_map(|(device, answer)| Some((device, answer.as_ref()?.get_decision())));
         let tickets = self.authority.export_snapshot().tickets;
-        Watcher::restore(&context, &self.configuration, &tickets, decisions)
+        Some(Watcher::restore(
+            &context,
+            &self.configuration,
+            &tickets,
+            decisions,
+        ))
     }
 
     /// Executes the child of the last batch.
@@ -113,7 +135,7 @@ impl CurrentState {
         let time_ms = self.clock.get_time_ms(batch.id().height);
         let window_ms = self.configuration.parameters.confirmation_window_ms;
         self.authority.begin_batch(time_ms);
-        self.monitor.begin_batch(time_ms);
+        (self.monitor.iter_mut()).for_each(|monitor| monitor.begin_batch(time_ms));
         if let Some(watcher) = &mut self.watcher {
             watcher.begin_batch(time_ms);
         }
@@ -145,6 +167,7 @@ impl CurrentState {
                 })
             };
 
+        let version = self.version;
         let (roster, batch, clock) = (self.roster, self.last_batch, self.clock.clone());
         let (changes, sessions) = (
             self.configurations.log().clone(),
@@ -152,14 +175,14 @@ impl CurrentState {
         );
         Box::new(move || {
             // The sessions come first, because execution logs its writes until they are read.
-            let mut writer = ImageWriter::new(roster, batch, &changes, &clock);
+            let mut writer = ImageWriter::new(version, roster, batch, &changes, &clock);
             sessions.read_sessions(|session| {
                 let index = (session.last_input.device.0).checked_sub(roster.initial_counts()[0]);
                 let answer = index.and_then(|index| last_answers[index as usize].as_ref());
                 writer.write_device(session, answer);
             });
             let snapshot = authority.export_snapshot();
-            monitor.check_snapshot(&snapshot)?;
+            monitor.map_or(Ok(()), |monitor| monitor.check_snapshot(&snapshot))?;
             Ok(writer.finish_image(&snapshot))
         })
     }

@@ -13,12 +13,13 @@ mod reconfiguration;
 mod recorder;
 mod replay;
 mod requests;
+mod rules_version;
 pub(crate) mod session;
 pub(crate) mod table;
 
 pub use batch::ExecutedBatch;
 pub use checkpoint::CheckpointJob;
-pub use conversion::{STATE_VERSIONS, export_snapshot, import_snapshot};
+pub use conversion::{EXPORTED_STATE_VERSIONS, STATE_VERSIONS, export_snapshot, import_snapshot};
 pub use image::{
     create_genesis, read_snapshot_chain, read_snapshot_changes, read_snapshot_version,
     replace_snapshot_changes,
@@ -103,14 +104,20 @@ enum State {
 }
 
 impl State {
-    fn upgrade_version(&mut self) -> Result<&mut CurrentState, ExecutionError> {
+    fn upgrade_to_version_4(&mut self) -> Result<&mut CurrentState, ExecutionError> {
         match self {
             Self::Current(state) => Ok(state),
             Self::Released(replay) => {
                 *self = Self::Current(replay.convert_state()?.into());
-                self.upgrade_version()
+                self.upgrade_to_version_4()
             }
         }
+    }
+
+    fn upgrade_version(&mut self) -> Result<&mut CurrentState, ExecutionError> {
+        let state = self.upgrade_to_version_4()?;
+        state.upgrade_rules()?;
+        Ok(state)
     }
 }
 
@@ -189,10 +196,9 @@ impl StateMachine {
         {
             // The state records a failure itself.
             let height = state.last_batch.height;
-            state.watcher = (self
-                .failure
-                .run_guarded(height, || Ok(state.create_watcher())))
-            .ok();
+            state.watcher = (self.failure)
+                .run_guarded(height, || Ok(state.create_watcher()))
+                .unwrap_or_default();
         }
     }
 
@@ -237,8 +243,8 @@ impl StateMachine {
     }
 
     /// Executes the child of the last batch. A state of an earlier release keeps that release's rules
-    /// until its first batch of version 4, so every replica switches at the same height. From then on,
-    /// every returned answer has passed the safety monitor.
+    /// until its first batch of a later version, so every replica switches at the same height. Under the
+    /// current rules, every returned answer has passed the safety monitor.
     pub fn execute_batch(&mut self, batch: &Batch) -> Result<ExecutedBatch, ExecutionError> {
         let expected = self.last_batch();
         self.failure.run_guarded(batch.id().height, || {
@@ -248,8 +254,10 @@ impl StateMachine {
                     expected: expected.into(),
                 });
             }
-            if batch.version() >= BatchVersion::V4 {
+            if batch.version() >= BatchVersion::V5 {
                 self.state.upgrade_version()?;
+            } else if batch.version() == BatchVersion::V4 {
+                self.state.upgrade_to_version_4()?;
             }
             match &mut self.state {
                 State::Released(replay) => replay.execute_batch(batch),
@@ -258,7 +266,7 @@ impl StateMachine {
         })
     }
 
-    /// Converts a state of an earlier release as the next batch of version 4 would. That changes its
+    /// Converts a state of an earlier release as the next batch of the current version would. That changes its
     /// checkpoint, so it is only for a state that becomes the genesis of a new epoch.
     pub fn upgrade_state(&mut self) -> Result<(), ExecutionError> {
         (self.failure)
@@ -298,7 +306,7 @@ impl StateMachine {
         self.failure.run_guarded(self.last_batch().height, || {
             let state = self.state.upgrade_version()?;
             state.authority.apply_recovery(recovery);
-            state.monitor.apply_recovery(recovery);
+            (state.monitor.iter_mut()).for_each(|monitor| monitor.apply_recovery(recovery));
             state.last_batch.tick = 0;
             state.copy_state()()
         })

@@ -5,7 +5,7 @@ use super::clock::convert_to_logical_time;
 use super::current::list_retired_flags;
 use crate::{ExecutionError, Implementation};
 use vumara_authority::Restriction::{Closure, SpeedLimit, StopBlocks};
-use vumara_authority::{BlockId, CommandHeader, SafetyMonitor, Snapshot};
+use vumara_authority::{BlockId, CommandHeader, Snapshot};
 use vumara_change::{
     Change, ChangeRefusal, ClusterCommand, ClusterReply, CommandContext, DEVICE_PAGE_LENGTH,
     DeviceSummary, Transition,
@@ -60,7 +60,7 @@ impl CurrentState {
         if let Err(conflict) = self.authority.apply_change(&next, successions) {
             return Ok(ClusterReply::Refused(conflict.into()));
         }
-        self.monitor.check_change(&next, successions)?;
+        (self.monitor.as_mut()).map_or(Ok(()), |it| it.check_change(&next, successions))?;
         self.configurations.apply_transition(transition);
         if let Some(watcher) = &mut self.watcher {
             watcher.handle_change(&next);
@@ -106,14 +106,13 @@ impl CurrentState {
 
     pub(super) fn export_checked_snapshot(&self) -> Result<Snapshot, ExecutionError> {
         let snapshot = self.authority.export_snapshot();
-        self.monitor.check_snapshot(&snapshot)?;
+        (self.monitor.as_ref()).map_or(Ok(()), |it| it.check_snapshot(&snapshot))?;
         Ok(snapshot)
     }
 
     pub(super) fn import_snapshot(&mut self, snapshot: &Snapshot) {
-        let configuration = &self.configuration;
-        self.authority = self.implementation.restore(configuration, snapshot);
-        self.monitor = SafetyMonitor::restore(configuration, snapshot);
+        (self.authority, self.monitor) =
+            (self.version).restore_rules(&self.implementation, &self.configuration, snapshot);
     }
 
     fn list_devices(&self, first_device: DeviceId) -> ClusterReply {

@@ -8,7 +8,7 @@ use super::table::DeviceTable;
 use crate::ExecutionError;
 use crate::watcher::{Context, Watcher};
 use std::sync::Arc;
-use vumara_authority::{Encoding, Layout, SafetyMonitor};
+use vumara_authority::{Encoding, Layout, SafetyMonitor, Violation};
 use vumara_protocol::frame::MAX_DECISION_BYTES;
 use vumara_protocol::{Answer, DeviceRoster, Digest, Input, InputKind};
 
@@ -19,7 +19,7 @@ pub(super) struct Recorder<'a> {
     /// In logical time.
     pub(super) time_ms: u64,
     pub(super) last_answers: &'a mut LastAnswers,
-    pub(super) monitor: &'a mut SafetyMonitor,
+    pub(super) monitor: Option<&'a mut SafetyMonitor>,
     pub(super) watcher: Option<&'a mut Watcher>,
     pub(super) executed: &'a mut ExecutedBatch,
     /// The encoded reply that the next answer carries.
@@ -28,13 +28,21 @@ pub(super) struct Recorder<'a> {
 
 impl Recorder<'_> {
     #[inline]
+    pub(super) fn call_monitor(
+        &mut self,
+        call: impl FnOnce(&mut SafetyMonitor) -> Result<(), Violation>,
+    ) -> Result<(), Violation> {
+        self.monitor.as_deref_mut().map_or(Ok(()), call)
+    }
+
+    #[inline]
     pub(super) fn call_watcher(&mut self, call: impl FnOnce(&mut Watcher, &Context<'_>)) {
-        if let Some(watcher) = &mut self.watcher {
+        if let (Some(watcher), Some(monitor)) = (&mut self.watcher, &self.monitor) {
             let context = Context {
                 layout: self.layout,
                 roster: &self.roster,
                 table: self.table,
-                monitor: self.monitor,
+                monitor,
                 time_ms: self.time_ms,
             };
             call(watcher, &context);

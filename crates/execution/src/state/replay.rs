@@ -3,6 +3,7 @@
 use super::batch::Verdict;
 use super::image::ImageWriter;
 use super::last_answer::LastAnswer;
+use super::rules_version::RulesVersion;
 use super::session::Session;
 use super::table::DeviceTable;
 use super::{CurrentState, ExecutedBatch, apply_changes};
@@ -82,10 +83,11 @@ impl Replay {
         })
     }
 
-    /// Converts the state through an image, so that it passes the checks of every restore.
+    /// Converts the state to version 4 through an image, so that it passes the checks of every restore.
     pub(super) fn convert_state(&self) -> Result<CurrentState, ExecutionError> {
         let (released, converted) = (&self.released, self.released.convert_state());
         let mut writer = ImageWriter::new(
+            RulesVersion::V4,
             released.get_roster(),
             released.last_batch(),
             &converted.changes,

@@ -11,7 +11,7 @@ use crate::watcher::ExecutedRequest;
 use std::panic::resume_unwind;
 use std::sync::{Arc, LazyLock, mpsc};
 use std::thread;
-use vumara_authority::{Authority, Encoding, Request, TrainId, TrainReply};
+use vumara_authority::{Authority, Request, TrainId, TrainReply};
 use vumara_protocol::prefetch::{prefetch_item, prefetch_value};
 use vumara_protocol::{Digest, HashList, Input, REQUEST_TRAILER_FLAG};
 
@@ -128,7 +128,7 @@ impl<'a> Chunk<'a> {
         self.inputs.clear();
         self.replies.clear();
         for &(train, input_index, input) in inputs {
-            if let Ok(request) = Request::decode(input.payload())
+            if let Some(request) = admission.version.decode_request(input.payload())
                 && let Some(verdict) = admission.admit_input(input_index, input)
             {
                 let timestamp_ms =
@@ -174,7 +174,7 @@ impl CheckStage<'_, '_> {
             std::hint::black_box(Arc::strong_count(answer));
             prefetch_value(answer.decision.as_slice());
         }
-        recorder.monitor.prefetch_requests(&chunk.requests);
+        (recorder.monitor.iter()).for_each(|monitor| monitor.prefetch_requests(&chunk.requests));
         recorder
             .call_watcher(|watcher, context| watcher.prefetch_requests(context, &chunk.requests));
         let requests = (chunk.requests.iter().zip(&chunk.inputs)).zip(&chunk.replies);
@@ -182,7 +182,7 @@ impl CheckStage<'_, '_> {
         {
             let (train, (input, verdict, timestamp_ms)) = (*train, *admitted);
             recorder.call_watcher(|watcher, context| watcher.record_path(context.monitor, train));
-            (recorder.monitor).check_request(train, timestamp_ms, request, reply)?;
+            recorder.call_monitor(|it| it.check_request(train, timestamp_ms, request, reply))?;
             if input.header.value == REQUEST_TRAILER_FLAG {
                 recorder.encode_reply(reply)?;
             } else {

@@ -18,7 +18,7 @@ use vumara_change::{
 use vumara_consensus::ExecutionEvent;
 use vumara_execution::{DeviceEndpoint, Implementation, StateMachine};
 use vumara_layout::{BlockDefinition, LayoutChange, Succession};
-use vumara_protocol::BatchVersion::{self, V2, V3, V4};
+use vumara_protocol::BatchVersion::{self, V2, V3, V5};
 use vumara_protocol::{
     Answer, AnswerCertificate, AnswerProof, Batch, DeviceClass, DeviceId, DeviceSecrets, Digest,
     Inheritance, Input, InputKind, KEY_ACTIVATION_TICKS, LinkSignature, OwnerClocks,
@@ -33,7 +33,7 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn start(implementation: Implementation) -> Self {
-        Self::start_with_rules(implementation, V4)
+        Self::start_with_rules(implementation, V5)
     }
 
     pub fn start_with_rules(implementation: Implementation, version: BatchVersion) -> Self {
@@ -119,7 +119,7 @@ impl Fixture {
 
     /// Returns the commands that propose `change` in the encoding of the fixture's version.
     fn split_change(&self, change: &Change) -> Vec<ClusterCommand> {
-        if self.replica.batch_version == V4 {
+        if self.replica.batch_version == V5 {
             return ClusterCommand::split_change(change);
         }
         let layout = &change.layout;
@@ -195,7 +195,7 @@ impl Fixture {
 
     /// Orders the signatures of `signers` for the newest link, and invalid ones of replicas 1 and 2.
     fn publish_link(&mut self, signers: &[usize]) -> ClusterReply {
-        if self.replica.batch_version < V4 {
+        if self.replica.batch_version < V5 {
             return self.publish_link_by_command(signers);
         }
         let answer = self.get_link_signature().unwrap().answer.clone();
@@ -589,7 +589,7 @@ fn a_change_that_a_release_left_unpublished_is_published_after_the_upgrade() {
         assert!(matches!(reply, ClusterReply::Current { .. }), "{reply:?}");
         let image = fixture.replica.take_snapshot();
         fixture.replica.restore_image(image);
-        fixture.replica.batch_version = V4;
+        fixture.replica.batch_version = V5;
         let read = ClusterCommand::ReadChange {
             number: 1,
             offset: 0,
@@ -662,7 +662,7 @@ fn a_peer_that_has_not_executed_the_change_of_its_key_gets_no_results() {
 #[test]
 fn no_report_command_or_query_for_a_retired_block_is_confirmed() {
     use vumara_protocol::Outcome::{Executed, LayoutMismatch, SessionOpened};
-    for version in [V2, V3, V4] {
+    for version in [V2, V3, V5] {
         let mut fixture = Fixture::start_with_rules(get_tables(), version);
         fixture.report_state(1, SensorState::Disturbed);
         let (train, block) = (TrainId(0), BlockId(1));
@@ -749,8 +749,8 @@ fn a_stop_order_covers_the_live_successors_of_its_retired_blocks() {
         (V2, false),
         (V3, false),
         (V3, true),
-        (V4, false),
-        (V4, true),
+        (V5, false),
+        (V5, true),
     ] {
         let mut fixture = Fixture::start_with_rules(get_tables(), version);
         fixture.replace_block(1, split_block(1));
@@ -863,7 +863,7 @@ fn an_addition_needs_no_succession_for_a_block_that_version_2_replaced_completel
     let mut fixture = Fixture::start_with_rules(get_tables(), V2);
     fixture.close_block(1, 1);
     fixture.replace_block(1, split_block(1));
-    fixture.replica.batch_version = V4;
+    fixture.replica.batch_version = V5;
     fixture.execute_steps(2);
     fixture.apply_change(&prepare_addition(&fixture, Vec::new()));
     let snapshot = fixture.get_state().export_snapshot().unwrap();
@@ -876,7 +876,7 @@ fn an_addition_needs_no_succession_for_a_block_that_version_2_replaced_completel
 
 #[test]
 fn a_delayed_change_confirms_no_newer_proposal() {
-    for version in [V2, V3, V4] {
+    for version in [V2, V3, V5] {
         let mut fixture = Fixture::start_with_rules(get_tables(), version);
         let change = fixture.prepare_change(LayoutChange::default(), |_| {});
         let payload = fixture.split_change(&change)[0].encode();
@@ -920,13 +920,13 @@ fn confirm_after_shortest_window(
 fn a_change_that_only_raises_the_window_is_confirmed_within_the_new_one_up_to_the_default() {
     for (version, window_ms, step_count, expected) in [
         (V3, 60_000, 60, true),
-        (V4, 60_000, 60, true),
+        (V5, 60_000, 60, true),
         (V3, 10_000, 10, true),
-        (V4, 10_000, 10, true),
+        (V5, 10_000, 10, true),
         (V3, 10_000, 13, false),
-        (V4, 10_000, 13, false),
+        (V5, 10_000, 13, false),
         (V3, 3_600_000, 63, false),
-        (V4, 3_600_000, 63, false),
+        (V5, 3_600_000, 63, false),
         (V2, 60_000, 60, false),
     ] {
         let is_applied = confirm_after_shortest_window(version, step_count, |amendment| {
@@ -951,7 +951,7 @@ fn a_raised_window_prolongs_no_proposal_that_changes_anything_else() {
         },
     ];
     for (edit, step_count) in edits.into_iter().flat_map(|it| [(it, 1), (it, 3)]) {
-        let is_applied = confirm_after_shortest_window(V4, step_count, |amendment| {
+        let is_applied = confirm_after_shortest_window(V5, step_count, |amendment| {
             amendment.parameters.confirmation_window_ms = 60_000;
             edit(amendment);
         });
@@ -964,9 +964,9 @@ fn one_change_adds_at_most_65536_trains_and_65536_dispatchers() {
     for class_index in [1, 2] {
         for (version, added_count, is_refused) in [
             (V3, 65_536, false),
-            (V4, 65_536, false),
+            (V5, 65_536, false),
             (V3, 65_537, true),
-            (V4, 65_537, true),
+            (V5, 65_537, true),
             (V2, 65_537, false),
         ] {
             let mut fixture = Fixture::start_with_rules(get_tables(), version);
@@ -985,7 +985,7 @@ fn one_change_adds_at_most_65536_trains_and_65536_dispatchers() {
 #[test]
 fn rotating_a_dispatchers_keys_deletes_its_proposals() {
     for implementation in Implementation::list_all() {
-        for (version, generation) in [(V2, 1), (V3, 0), (V3, 1), (V4, 0), (V4, 1)] {
+        for (version, generation) in [(V2, 1), (V3, 0), (V3, 1), (V5, 0), (V5, 1)] {
             let mut fixture = Fixture::start_with_rules(implementation.clone(), version);
             let change = fixture.prepare_change(LayoutChange::default(), |_| {});
             let removal = Command::BeginRemoval { train: TrainId(0) };

@@ -8,7 +8,7 @@ use vumara_authority::{
     Outcome, Recovery, Restriction, RestrictionId, SensorState, Serial, TrainId, TrainReply,
 };
 use vumara_execution::{ExecutedBatch, StateMachine, read_snapshot_version};
-use vumara_protocol::BatchVersion::{self, V2, V3, V4};
+use vumara_protocol::BatchVersion::{self, V2, V3, V4, V5};
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{Batch, Input};
 
@@ -22,13 +22,13 @@ struct Machine {
 
 impl Machine {
     fn start() -> Self {
-        Self::start_with(V4)
+        Self::start_with(V5)
     }
 
     fn start_with(version: BatchVersion) -> Self {
         let deployment = Deployment::new(ROSTER);
         let genesis = match version {
-            V4 => deployment.genesis.clone(),
+            V5 => deployment.genesis.clone(),
             _ => create_released_genesis(&deployment),
         };
         let state = StateMachine::restore(
@@ -309,7 +309,11 @@ fn open_with_another_layout_or_none_changes_nothing() {
 
 #[test]
 fn first_batch_of_a_version_selects_its_rules_for_all_later_batches() {
-    for versions in [&[V2, V3, V2, V4, V3, V2][..], &[V2, V4, V2]] {
+    for versions in [
+        &[V2, V3, V2, V4, V3, V2, V5, V4, V2][..],
+        &[V2, V4, V2],
+        &[V2, V5, V2],
+    ] {
         let (mut machine, mut expected) = (Machine::start_with(V2), V2);
         for &version in versions {
             (machine.version, expected) = (version, expected.max(version));
@@ -324,7 +328,7 @@ fn first_batch_of_a_version_selects_its_rules_for_all_later_batches() {
 #[test]
 fn command_older_than_the_window_or_without_a_height_is_not_confirmed() {
     let command = Command::BeginRemoval { train: TrainId(0) };
-    for version in [V2, V3, V4] {
+    for version in [V2, V3, V5] {
         for (delay_steps, reference_height) in [(64, 2), (200, 2), (200, u64::MAX)] {
             for delayed_index in [0, 1] {
                 let mut machine = Machine::start_with(version);
@@ -393,7 +397,7 @@ fn delayed_command_does_not_apply_to_a_later_restriction_with_its_identifier() {
         closure: Some(RestrictionId(40)),
         giver: None,
     };
-    for version in [V2, V3, V4] {
+    for version in [V2, V3, V5] {
         for command in [&create_lift(40), &passage] {
             let mut machine = Machine::start_with(version);
             machine.impose_and_lift(40);
@@ -404,8 +408,8 @@ fn delayed_command_does_not_apply_to_a_later_restriction_with_its_identifier() {
             machine.restore_checkpoint();
             let has_fence = version >= V3;
             let refusal = match (version, command) {
-                (V4, Command::Lift { .. }) => FENCED,
-                (V4, _) => CommandReply::Refused(CommandRefusal::UnknownClosure),
+                (V5, Command::Lift { .. }) => FENCED,
+                (V5, _) => CommandReply::Refused(CommandRefusal::UnknownClosure),
                 _ => CommandReply::AwaitingConfirmation { expires_at_ms: 0 },
             };
             for reference_height in [sent_height - 1, sent_height, u64::MAX] {
@@ -496,7 +500,7 @@ fn conversion_keeps_the_reused_identifiers_of_version_3() {
     machine.impose_and_lift(41);
     machine.impose_closure(41);
     machine.impose_closure(42);
-    machine.version = V4;
+    machine.version = V5;
     machine.impose_closure(40);
     machine.impose_closure(43);
     let replies = [40, 41, 42, 43].map(|id| machine.lift_after_wait(id, 1));
@@ -514,7 +518,7 @@ fn conversion_deletes_proposals_and_continues_the_wait_of_a_removal() {
         machine.execute_steps(100);
         let reinstatement = Command::ReinstateTrain { train };
         machine.send_command(0, &reinstatement, machine.get_height());
-        machine.version = V4;
+        machine.version = V5;
         assert_ne!(
             machine.send_command(1, &reinstatement, machine.get_height()),
             CommandReply::Applied
@@ -567,7 +571,7 @@ fn command_from_before_the_upgrade_applies_to_no_object_from_after_it() {
     machine.impose_closure(41);
     machine.impose_and_lift(40);
     let sent_height = machine.get_height();
-    machine.version = V4;
+    machine.version = V5;
     machine.execute_batch(0, []);
     machine.restore_checkpoint();
     machine.impose_closure(40);
@@ -592,7 +596,7 @@ fn command_from_before_the_upgrade_applies_to_no_object_from_after_it() {
 
 #[test]
 fn lift_of_a_restriction_that_a_recovery_lost_applies_to_no_later_one() {
-    for version in [V3, V4] {
+    for version in [V3, V5] {
         let mut machine = Machine::start_with(version);
         let Deployment {
             cluster,
@@ -646,7 +650,7 @@ fn version_3_bounds_its_deletions_and_an_evicted_one_fences_also_after_the_conve
     );
 
     // The deletion of 1 is evicted too. Without an eviction, such a lift passes.
-    machine.version = V4;
+    machine.version = V5;
     machine.impose_closure(1);
     assert_eq!(machine.lift_after_wait(1, 1), FENCED);
     let snapshot = machine.state.export_snapshot().unwrap();

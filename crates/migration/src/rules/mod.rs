@@ -6,7 +6,6 @@
 
 mod commands;
 mod names;
-mod paged_vec;
 mod passages;
 mod proposals;
 mod replies;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use crate::authority::{NameRecord, TrainId};
 
-use super::paged_vec::PagedVec;
+use crate::paged_vec::PagedVec;
 
 /// The number of copy-on-write shards of the name index.
 const SHARD_COUNT: usize = 64;

@@ -8,8 +8,8 @@ use crate::authority::{
 };
 use smallvec::SmallVec;
 
-use super::paged_vec::PagedVec;
 use super::passages::PassageIndex;
+use crate::paged_vec::PagedVec;
 
 /// A [`TrainRecord`] with the train's passages. It needs no allocation for a typical path.
 #[derive(Clone, Default, PartialEq)]

@@ -7,7 +7,7 @@
 //! crash an incomplete record is fetched again, and damaged ones move to a `.discarded` file.
 //! `EPOCH.labels` holds the disputes as unsigned JSON, and `EPOCH.fork` the evidence.
 //!
-//! A segment starts with `VUMARAAL`, the `u32` version 4, and the extent: a `u64` that holds twice
+//! A segment starts with `VUMARAAL`, the `u32` version 5, and the extent: a `u64` that holds twice
 //! the synced length, plus 1 if a successor exists, and its complement XOR (version - 2). A record
 //! is a `u32` length, its complement, the payload, and 8 bytes of its BLAKE3 hash with the
 //! zero-padded key `vumara audit record`. Integers are little-endian, and structures Borsh.
@@ -21,7 +21,7 @@
 //! - **Others:** A parent, a `u32` count, that many batches without their parents, and the last
 //!   one's proof of finality
 //!
-//! Versions 1 to 3 are still read. They have no manifest, and version 3 lists the ancestors in
+//! Version 4 has the same framing. Versions 1 to 3 have no manifest, and version 3 lists the ancestors in
 //! `EPOCH.ancestors`. Version 1 has no extent, and stores every parent.
 
 mod ancestors;

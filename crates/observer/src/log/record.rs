@@ -10,8 +10,8 @@ use std::path::Path;
 use vumara_protocol::HashDomain;
 
 const MAGIC: &[u8; 8] = b"VUMARAAL";
-/// Version 4 has the manifest in its header. A version can contain batches of up to that version.
-pub(super) const FORMAT_VERSION: u32 = 4;
+/// From version 4 on, the header has the manifest. A version can contain batches of up to that version.
+pub(super) const FORMAT_VERSION: u32 = 5;
 /// The magic and the version, which are the whole preamble of version 1.
 const EXTENT_OFFSET: u64 = 12;
 const EXTENT_BYTES: u64 = 16;

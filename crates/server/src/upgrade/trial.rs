@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use vumara_change::KeySchedule;
 use vumara_config::{ClusterConfig, ReplicaKeys};
 use vumara_execution::{
-    Implementation, STATE_VERSIONS, SharedUpgradeReport, StateMachine, export_snapshot,
-    import_snapshot, read_snapshot_chain,
+    EXPORTED_STATE_VERSIONS, Implementation, STATE_VERSIONS, SharedUpgradeReport, StateMachine,
+    export_snapshot, import_snapshot, read_snapshot_chain,
 };
 use vumara_protocol::{BatchId, Digest, Identity, Release, SnapshotImage, TrialStatement};
 use vumara_service::upgrade::ProgramStore;
@@ -180,12 +180,13 @@ impl TrialThread {
         let description: ProgramDescription = serde_json::from_str(&output).context(
             "`upgrade describe` has printed no description, so this is no Vumara program",
         )?;
-        let common_versions = STATE_VERSIONS.filter(|it| description.state_versions.contains(it));
+        let common_versions =
+            EXPORTED_STATE_VERSIONS.filter(|it| description.state_versions.contains(it));
         let release = Release {
             program_digest,
             state_version: common_versions.max().with_context(|| {
                 format!(
-                    "the program reads state_versions={:?}, and this one writes {STATE_VERSIONS:?}",
+                    "the program reads state_versions={:?}, and this one writes {EXPORTED_STATE_VERSIONS:?}",
                     description.state_versions
                 )
             })?,

@@ -1,4 +1,4 @@
-//! A fixed-length vector with copy-on-write pages.
+//! A vector with copy-on-write pages.
 
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
@@ -13,11 +13,24 @@ pub struct PagedVec<T, const PAGE_LENGTH: usize> {
 impl<T: Default, const PAGE_LENGTH: usize> PagedVec<T, PAGE_LENGTH> {
     /// Creates `length` default elements.
     pub fn new(length: usize) -> Self {
+        let mut vector = Self {
+            pages: Vec::new(),
+            length: 0,
+        };
+        vector.grow_to(length);
+        vector
+    }
+
+    /// Appends default elements up to `length`, which must not be below the current length.
+    pub fn grow_to(&mut self, length: usize) {
         let default_page = Arc::new(std::array::from_fn(|_| T::default()));
-        Self {
-            pages: vec![default_page; length.div_ceil(PAGE_LENGTH)],
-            length,
-        }
+        self.pages
+            .resize(length.div_ceil(PAGE_LENGTH), default_page);
+        self.length = length;
+    }
+
+    pub fn len(&self) -> usize {
+        self.length
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {

@@ -1,0 +1,63 @@
+//! The versions of the rules that a [`super::CurrentState`] can run.
+
+use crate::Implementation;
+use borsh::{BorshDeserialize, BorshSerialize};
+use vumara_authority::{
+    Authority, Command, Configuration, Encoding, Request, SafetyMonitor, Snapshot,
+};
+use vumara_migration::version_4;
+
+/// Also the version of the state's encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+pub(super) enum RulesVersion {
+    /// The frozen rules of 0.4.0, which replay its stored batches.
+    V4 = 4,
+    V5 = 5,
+}
+
+impl RulesVersion {
+    pub(super) const CURRENT: Self = Self::V5;
+
+    /// The monitor knows only the current rules, and would veto the replies of earlier ones.
+    pub(super) fn restore_rules(
+        self,
+        implementation: &Implementation,
+        configuration: &Configuration,
+        snapshot: &Snapshot,
+    ) -> (Box<dyn Authority>, Option<SafetyMonitor>) {
+        match self {
+            Self::V4 => (version_4::restore(configuration, snapshot), None),
+            Self::V5 => (
+                implementation.restore(configuration, snapshot),
+                Some(SafetyMonitor::restore(configuration, snapshot)),
+            ),
+        }
+    }
+
+    #[inline]
+    pub(super) fn decode_request(self, payload: &[u8]) -> Option<Request> {
+        (self != Self::V4 || version_4::knows_request(payload))
+            .then(|| Request::decode(payload).ok())?
+    }
+
+    pub(super) fn decode_command(self, payload: &[u8]) -> Option<Command> {
+        (self != Self::V4 || version_4::knows_command(payload))
+            .then(|| Command::decode(payload).ok())?
+    }
+
+    pub(super) fn encode_snapshot(self, snapshot: &Snapshot, output: &mut Vec<u8>) {
+        match self {
+            Self::V4 => version_4::encode_snapshot(snapshot, output),
+            Self::V5 => snapshot.encode_into(output),
+        }
+    }
+
+    pub(super) fn decode_snapshot(self, bytes: &[u8]) -> Result<Snapshot, String> {
+        match self {
+            Self::V4 => version_4::decode_snapshot(bytes).map_err(|error| error.to_string()),
+            Self::V5 => Snapshot::decode(bytes).map_err(|error| error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! The rules of version 4: a frozen copy of that release's `records` implementation.
+//!
+//! Version 5 only extends the inputs, replies and snapshot of version 4, so this copy implements the
+//! current [`Authority`] trait, and `vumara_execution` drives it like any other implementation.
+
+mod borders;
+mod commands;
+mod encoding;
+mod extension;
+mod fences;
+mod obstacles;
+mod passages;
+mod proposals;
+mod queue;
+mod reconfiguration;
+mod recovery;
+mod replies;
+mod requests;
+mod restrictions;
+mod sensors;
+mod serials;
+mod state;
+mod successions;
+mod switch_index;
+mod switches;
+mod tickets;
+mod trains;
+mod withholdings;
+
+use vumara_authority::{
+    Authority, ChangeConflict, Command, CommandHeader, CommandReply, Configuration, Detection,
+    DispatcherId, Outcome, Recovery, Report, Request, SensorState, Snapshot, Succession,
+    SwitchReply, SwitchReport, SwitchReportHeader, TrainId, TrainReply, Withholding,
+    prefetch_value,
+};
+
+use state::State;
+
+pub use encoding::{decode_snapshot, encode_snapshot, knows_command, knows_request};
+
+/// Builds the implementation from a `snapshot` that passed [`Snapshot::validate`].
+pub fn restore(configuration: &Configuration, snapshot: &Snapshot) -> Box<dyn Authority> {
+    Box::new(State::import(configuration, snapshot))
+}
+
+impl Authority for State {
+    fn begin_batch(&mut self, batch_time_ms: u64) {
+        self.advance_clocks(batch_time_ms);
+        self.tickets
+            .collect_garbage(&self.configuration, self.time_ms);
+    }
+
+    fn apply_reports(&mut self, reports: &[Report]) {
+        let has_fences = !self.fences.is_empty();
+        for report in reports {
+            self.sensors.store_report(report, self.time_ms);
+            self.withholdings.apply_report(report, self.time_ms);
+            if has_fences
+                && self.fences.apply_report(report, self.time_ms)
+                && report.state == SensorState::Clear
+            {
+                self.sensors.store_disturbed(report.block);
+            }
+        }
+    }
+
+    fn apply_switch_report(
+        &mut self,
+        header: &SwitchReportHeader,
+        report: &SwitchReport,
+    ) -> SwitchReply {
+        switches::execute_report(self, header, report)
+    }
+
+    fn apply_command(&mut self, header: &CommandHeader, command: &Command) -> CommandReply {
+        commands::execute_command(self, header, command).unwrap_or_else(CommandReply::Refused)
+    }
+
+    fn expire_commands(&mut self, dated_before_ms: u64) {
+        let window_ms = self.configuration.parameters.confirmation_window_ms;
+        self.min_command_ms = self.min_command_ms.max(dated_before_ms);
+        self.proposals
+            .delete_expiring_before(dated_before_ms.saturating_add(window_ms));
+    }
+
+    fn withdraw_proposals(&mut self, dispatcher: DispatcherId) {
+        self.proposals.delete_by_dispatcher(dispatcher);
+    }
+
+    fn prefetch_requests(&self, requests: &[(TrainId, Request)]) {
+        for &(train, _) in requests {
+            prefetch_value(self.trains.get_record(train));
+            self.tickets.prefetch_ticket(train);
+        }
+        self.configuration.prefetch_paths(requests, |block| {
+            self.trains.prefetch_block(block);
+            self.sensors.prefetch_block(block);
+        });
+    }
+
+    fn apply_request(
+        &mut self,
+        train: TrainId,
+        timestamp_ms: u64,
+        request: &Request,
+    ) -> TrainReply {
+        let judged_at_ms = timestamp_ms.max(self.time_ms);
+        let outcome = match requests::plan_request(self, train, request) {
+            Ok(accepted) => Outcome::Accepted(requests::commit_request(
+                self,
+                train,
+                judged_at_ms,
+                accepted,
+            )),
+            Err(refusal) => Outcome::Refused(refusal),
+        };
+        replies::build_train_reply(self, train, judged_at_ms, outcome)
+    }
+
+    fn open_session(&mut self, train: TrainId) -> TrainReply {
+        for &segment in &self.trains.get_record(train).path {
+            self.withholdings.insert_record(Withholding {
+                block: self.configuration.layout.segment_block(segment),
+                train,
+                segment,
+                since_ms: self.time_ms,
+            });
+        }
+        let mut reply = replies::build_train_reply(self, train, self.time_ms, Outcome::Described);
+        for held_block in &mut reply.authority {
+            if held_block.detection == Detection::Clear {
+                held_block.detection = Detection::Unknown;
+            }
+        }
+        reply
+    }
+
+    fn apply_change(
+        &mut self,
+        next: &Configuration,
+        successions: &[Succession],
+    ) -> Result<(), ChangeConflict> {
+        let inheritances = reconfiguration::plan_reconfiguration(self, next, successions)?;
+        reconfiguration::commit_reconfiguration(self, next, successions, &inheritances);
+        Ok(())
+    }
+
+    fn apply_recovery(&mut self, recovery: Recovery) {
+        recovery::begin_epoch(self, recovery);
+    }
+
+    fn export_snapshot(&self) -> Snapshot {
+        self.export()
+    }
+
+    fn clone_box(&self) -> Box<dyn Authority> {
+        Box::new(self.clone())
+    }
+}

@@ -1,0 +1,236 @@
+//! Restriction records, and the ordered indexes derived from them (rules 13 to 15).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use vumara_authority::{
+    BlockId, Configuration, DispatcherId, Recovery, Restriction, RestrictionId, RestrictionKind,
+    RestrictionRecord, Snapshot, TrainId,
+};
+
+/// The number of consecutive blocks that share a copy-on-write index shard.
+const SHARD_LENGTH: usize = 128;
+const MIN_ID: RestrictionId = RestrictionId(u32::MIN);
+const MAX_ID: RestrictionId = RestrictionId(u32::MAX);
+
+/// What a restriction does to a block. Lower speeds sort first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Effect {
+    Closure,
+    Stop,
+    SpeedLimit(u16),
+}
+
+type Shard = BTreeSet<(BlockId, Effect, RestrictionId)>;
+
+/// How a change alters the blocks of one restriction (rule 27). Both lists ascend.
+#[derive(Default)]
+pub struct Inheritance {
+    /// New blocks, which exceed all earlier ones.
+    pub added_blocks: Vec<BlockId>,
+    pub removed_blocks: Vec<BlockId>,
+}
+
+#[derive(Clone)]
+pub struct RestrictionStore {
+    records: BTreeMap<RestrictionId, Arc<RestrictionRecord>>,
+    block_index: Vec<Arc<Shard>>,
+    /// Stop orders by train. `None` addresses all trains.
+    stop_index: BTreeSet<(Option<TrainId>, RestrictionId)>,
+    owned_counts: Vec<u32>,
+}
+
+impl RestrictionStore {
+    pub fn import(configuration: &Configuration, snapshot: &Snapshot) -> Self {
+        let mut store = Self {
+            records: BTreeMap::new(),
+            block_index: Vec::new(),
+            stop_index: BTreeSet::new(),
+            owned_counts: Vec::new(),
+        };
+        store.reconfigure(configuration);
+        for record in &snapshot.restrictions {
+            store.insert_record(record.clone());
+        }
+        store
+    }
+
+    pub fn reconfigure(&mut self, next: &Configuration) {
+        let shard_count = (next.layout.block_count() as usize).div_ceil(SHARD_LENGTH);
+        self.block_index.resize(shard_count, Arc::default());
+        self.owned_counts.resize(next.dispatcher_count as usize, 0);
+    }
+
+    /// Whether the `StopAll` of a recovery exists.
+    pub fn has_recovery_stop(&self) -> bool {
+        let mut general_stops = self
+            .stop_index
+            .iter()
+            .take_while(|(train, _)| train.is_none());
+        general_stops.any(|(_, id)| self.records[id].owner == Recovery::OWNER)
+    }
+
+    pub fn export_records(&self) -> Vec<RestrictionRecord> {
+        self.iter_records(MIN_ID).cloned().collect()
+    }
+
+    pub fn find_record(&self, id: RestrictionId) -> Option<&RestrictionRecord> {
+        self.records.get(&id).map(Arc::as_ref)
+    }
+
+    /// Returns the records from `first_id` on, by ascending identifier.
+    pub fn iter_records(
+        &self,
+        first_id: RestrictionId,
+    ) -> impl Iterator<Item = &RestrictionRecord> {
+        self.records.range(first_id..).map(|(_, record)| &**record)
+    }
+
+    pub fn count_owned(&self, owner: DispatcherId) -> u32 {
+        self.owned_counts[owner.0 as usize]
+    }
+
+    /// Returns the lowest identifier among the closures of `block` other than `exemption`.
+    pub fn find_closure(
+        &self,
+        block: BlockId,
+        exemption: Option<RestrictionId>,
+    ) -> Option<RestrictionId> {
+        self.iter_effects(block, Effect::Closure)
+            .take_while(|&(effect, _)| effect == Effect::Closure)
+            .map(|(_, id)| id)
+            .find(|&id| Some(id) != exemption)
+    }
+
+    /// Returns the lowest identifier among the `StopBlocks` restrictions that cover `block`.
+    pub fn find_block_stop(&self, block: BlockId) -> Option<RestrictionId> {
+        let (effect, id) = self.iter_effects(block, Effect::Stop).next()?;
+        (effect == Effect::Stop).then_some(id)
+    }
+
+    /// Returns the restrictions of any kind that cover `block`.
+    pub fn iter_covering(&self, block: BlockId) -> impl Iterator<Item = RestrictionId> {
+        self.iter_effects(block, Effect::Closure).map(|(_, id)| id)
+    }
+
+    /// Returns the lowest speed limit of `block`.
+    pub fn find_speed_limit(&self, block: BlockId) -> Option<u16> {
+        match self.iter_effects(block, Effect::SpeedLimit(0)).next()? {
+            (Effect::SpeedLimit(speed_kmh), _) => Some(speed_kmh),
+            _ => None,
+        }
+    }
+
+    /// Returns the lowest identifier among the stop orders that address `train`.
+    pub fn find_stop_order(&self, train: TrainId) -> Option<RestrictionId> {
+        [None, Some(train)]
+            .into_iter()
+            .filter_map(|target| {
+                self.stop_index
+                    .range((target, MIN_ID)..=(target, MAX_ID))
+                    .next()
+            })
+            .map(|&(_, id)| id)
+            .min()
+    }
+
+    /// Returns the effects on `block` from `minimum` on, ascending, each with its restriction.
+    fn iter_effects(
+        &self,
+        block: BlockId,
+        minimum: Effect,
+    ) -> impl Iterator<Item = (Effect, RestrictionId)> {
+        self.block_index[block.index() / SHARD_LENGTH]
+            .range((block, minimum, MIN_ID)..)
+            .take_while(move |&&(found_block, ..)| found_block == block)
+            .map(|&(_, effect, id)| (effect, id))
+    }
+
+    /// Stores `record`, whose identifier must be unused.
+    pub fn insert_record(&mut self, record: RestrictionRecord) {
+        if record.owner != Recovery::OWNER {
+            self.owned_counts[record.owner.0 as usize] += 1;
+        }
+        let (kind, blocks) = split_restriction(&record.restriction);
+        self.update_indexes(record.id, kind, blocks, true);
+        self.records.insert(record.id, Arc::new(record));
+    }
+
+    pub fn remove_record(&mut self, id: RestrictionId) {
+        if let Some(record) = self.records.remove(&id) {
+            if record.owner != Recovery::OWNER {
+                self.owned_counts[record.owner.0 as usize] -= 1;
+            }
+            let (kind, blocks) = split_restriction(&record.restriction);
+            self.update_indexes(id, kind, blocks, false);
+        }
+    }
+
+    /// Alters the blocks of restriction `id`, and only the index entries that differ.
+    pub fn apply_inheritance(&mut self, id: RestrictionId, inheritance: &Inheritance) {
+        let Some(record) = self.records.get_mut(&id) else {
+            return;
+        };
+        let (kind, _) = split_restriction(&record.restriction);
+        if let Restriction::Closure { blocks }
+        | Restriction::StopBlocks { blocks }
+        | Restriction::SpeedLimit { blocks, .. } = &mut Arc::make_mut(record).restriction
+        {
+            let mut removed_blocks = inheritance.removed_blocks.iter().peekable();
+            blocks.retain(|block| {
+                removed_blocks
+                    .next_if(|&removed| removed == block)
+                    .is_none()
+            });
+            blocks.extend(&inheritance.added_blocks);
+        }
+        self.update_indexes(id, kind, &inheritance.removed_blocks, false);
+        self.update_indexes(id, kind, &inheritance.added_blocks, true);
+    }
+
+    fn update_indexes(
+        &mut self,
+        id: RestrictionId,
+        kind: RestrictionKind,
+        blocks: &[BlockId],
+        is_present: bool,
+    ) {
+        let effect = match kind {
+            RestrictionKind::Closure => Effect::Closure,
+            RestrictionKind::StopBlocks => Effect::Stop,
+            RestrictionKind::SpeedLimit { speed_kmh } => Effect::SpeedLimit(speed_kmh),
+            RestrictionKind::StopTrain { train } => {
+                return set_membership(&mut self.stop_index, (Some(train), id), is_present);
+            }
+            RestrictionKind::StopAll => {
+                return set_membership(&mut self.stop_index, (None, id), is_present);
+            }
+        };
+        for &block in blocks {
+            let shard = Arc::make_mut(&mut self.block_index[block.index() / SHARD_LENGTH]);
+            set_membership(shard, (block, effect, id), is_present);
+        }
+    }
+}
+
+fn set_membership<T: Ord>(set: &mut BTreeSet<T>, entry: T, is_present: bool) {
+    if is_present {
+        set.insert(entry);
+    } else {
+        set.remove(&entry);
+    }
+}
+
+/// Returns the kind of `restriction` and the blocks that it covers.
+pub fn split_restriction(restriction: &Restriction) -> (RestrictionKind, &[BlockId]) {
+    match *restriction {
+        Restriction::Closure { ref blocks } => (RestrictionKind::Closure, blocks),
+        Restriction::StopBlocks { ref blocks } => (RestrictionKind::StopBlocks, blocks),
+        Restriction::StopTrain { train } => (RestrictionKind::StopTrain { train }, &[]),
+        Restriction::StopAll => (RestrictionKind::StopAll, &[]),
+        Restriction::SpeedLimit {
+            ref blocks,
+            speed_kmh,
+        } => (RestrictionKind::SpeedLimit { speed_kmh }, blocks),
+    }
+}
