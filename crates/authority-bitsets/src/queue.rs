@@ -5,7 +5,7 @@ use crate::mask::filter_bits;
 use crate::planes::Plane;
 use crate::tickets::PackedTicket;
 use arrayvec::ArrayVec;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use vumara_authority::{BlockId, MAX_DEPENDENCY_COUNT, TrainId, TrainStatus};
 
 impl BitsetAuthority {
@@ -24,26 +24,29 @@ impl BitsetAuthority {
     }
 }
 
-#[derive(Clone, Copy)]
-struct DueEntry {
-    number: u64,
-    train: TrainId,
-    is_available: bool,
-}
-
-/// The due tickets of one block whose numbers are below `next_number`, oldest first.
+/// How far the tickets of one block have been read.
 #[derive(Default)]
 struct BlockScan {
-    entries: Vec<DueEntry>,
+    ticket_count: usize,
     next_number: u64,
 }
 
-/// The search for one request. It evaluates a ticket at most once per block, and allocates only
-/// if a requested block has an older ticket.
+/// The dependencies of the due tickets of one block. Those of a ticket contain those of each older one.
+#[derive(Default)]
+struct DependencySet {
+    trains: ArrayVec<TrainId, MAX_DEPENDENCY_COUNT>,
+    scans: BTreeMap<BlockId, BlockScan>,
+}
+
+/// The search for one request. It evaluates a ticket at most once, and allocates only if a
+/// requested block has an older ticket.
 pub(crate) struct QueueSearch<'a> {
     authority: &'a BitsetAuthority,
     requester: TrainId,
-    scans: BTreeMap<BlockId, BlockScan>,
+    /// The results of [`BitsetAuthority::evaluate_entries`]. `None` also stands for a paused ticket.
+    passing_masks: BTreeMap<TrainId, Option<u64>>,
+    /// The trains that may not delay the requester.
+    excluded_trains: BTreeSet<TrainId>,
 }
 
 impl<'a> QueueSearch<'a> {
@@ -51,86 +54,92 @@ impl<'a> QueueSearch<'a> {
         Self {
             authority,
             requester,
-            scans: BTreeMap::new(),
+            passing_masks: BTreeMap::new(),
+            excluded_trains: BTreeSet::new(),
         }
     }
 
-    /// The trains whose tickets queue `block` against a request with `rank`, oldest first.
+    /// The oldest train whose ticket queues `block` against a request with `rank`, and then the other
+    /// such trains that have no `claimed_at_ms`.
     pub(crate) fn list_claimants(&mut self, block: BlockId, rank: u64) -> Vec<TrainId> {
-        let mut claimants = Vec::new();
-        if !self.authority.planes.get_bit(Plane::Awaited, block) {
+        let (authority, mut claimants) = (self.authority, Vec::new());
+        if !authority.planes.get_bit(Plane::Awaited, block) {
             return claimants;
         }
-        // The due ticket at `index` has at least `index` dependencies.
-        for index in 0..=MAX_DEPENDENCY_COUNT {
-            let Some(entry) = self.find_due_entry(block, rank, index) else {
-                break;
-            };
-            if entry.is_available
-                && entry.train != self.requester
-                && self.may_delay_requester(entry.train)
+        let mut dependencies = DependencySet::default();
+        for train in BlockScan::default().read_older(authority, block, rank) {
+            let ticket = &authority.tickets.by_train[&train];
+            if train == self.requester
+                || (ticket.claimed_at_ms.is_some() && !claimants.is_empty())
+                || (self.find_passing_mask(train))
+                    .is_none_or(|passing| passing & ticket.select_block(block) != 0)
             {
-                claimants.push(entry.train);
+                continue;
             }
+            if self.excluded_trains.contains(&train)
+                || !self.may_delay_requester(&mut dependencies, train)
+            {
+                self.excluded_trains.insert(train);
+                break;
+            }
+            claimants.push(train);
         }
         claimants
     }
 
-    /// The due ticket at `index` among those of `block` whose numbers are below `rank`.
-    fn find_due_entry(&mut self, block: BlockId, rank: u64, index: usize) -> Option<DueEntry> {
+    /// The mask of the passing entries in the ticket of `train`, if that is due.
+    fn find_passing_mask(&mut self, train: TrainId) -> Option<u64> {
         let authority = self.authority;
-        let find_next = |first_number| {
-            let next = authority.tickets.iter_waiting(block, first_number).next();
-            next.filter(|(number, _)| *number < rank)
-        };
-        find_next(0)?;
-        let scan = self.scans.entry(block).or_default();
-        while scan.entries.len() <= index {
-            let (number, train) = find_next(scan.next_number)?;
-            scan.next_number = number + 1;
+        *self.passing_masks.entry(train).or_insert_with(|| {
             let ticket = &authority.tickets.by_train[&train];
-            if !ticket.is_paused
-                && let Some(passing) = authority.evaluate_entries(train, ticket)
-            {
-                let is_available = passing & ticket.select_block(block) == 0;
-                scan.entries.push(DueEntry {
-                    number,
-                    train,
-                    is_available,
-                });
-            }
-        }
-        Some(scan.entries[index]).filter(|entry| entry.number < rank)
+            (!ticket.is_paused).then(|| authority.evaluate_entries(train, ticket))?
+        })
     }
 
-    /// Whether the dependencies of `train` are within the limit and exclude the requester.
-    fn may_delay_requester(&mut self, train: TrainId) -> bool {
+    /// Adds the dependencies of `train`. Returns whether they are within the limit and exclude the requester.
+    fn may_delay_requester(&mut self, dependencies: &mut DependencySet, train: TrainId) -> bool {
         let (authority, requester) = (self.authority, self.requester);
-        let mut dependencies = ArrayVec::<TrainId, MAX_DEPENDENCY_COUNT>::new();
-        let (mut next, mut visited_count) = (Some(train), 0);
+        let DependencySet { trains, scans } = dependencies;
+        let (mut next, mut visited_count) = (Some(train), trains.len());
         while let Some(waiting) = next {
             if let Some(ticket) = authority.tickets.by_train.get(&waiting) {
                 let order = authority.yield_orders.find_order(waiting);
                 for &block in ticket.blocks.iter() {
-                    let older =
-                        (0..).map_while(|index| self.find_due_entry(block, ticket.number, index));
+                    let older = (scans.entry(block).or_default())
+                        .read_older(authority, block, ticket.number)
+                        .filter(|&other| self.find_passing_mask(other).is_some());
                     let holder = authority.get_holder(block);
                     let leader = order.and_then(|it| it.leader.filter(|_| it.block == block));
-                    for other in
-                        (holder.into_iter().chain(leader)).chain(older.map(|entry| entry.train))
-                    {
+                    for other in holder.into_iter().chain(leader).chain(older) {
                         if other == requester
-                            || (!dependencies.contains(&other)
-                                && dependencies.try_push(other).is_err())
+                            || (!trains.contains(&other) && trains.try_push(other).is_err())
                         {
                             return false;
                         }
                     }
                 }
             }
-            next = dependencies.get(visited_count).copied();
+            next = trains.get(visited_count).copied();
             visited_count += 1;
         }
         true
+    }
+}
+
+impl BlockScan {
+    /// Consumes the tickets that count in `block` and whose numbers are below `rank`, oldest first.
+    fn read_older(
+        &mut self,
+        authority: &BitsetAuthority,
+        block: BlockId,
+        rank: u64,
+    ) -> impl Iterator<Item = TrainId> {
+        (authority.tickets.iter_waiting(block, self.next_number))
+            .take(MAX_DEPENDENCY_COUNT + 1 - self.ticket_count)
+            .take_while(move |&(number, _)| number < rank)
+            .map(|(number, train)| {
+                (self.ticket_count, self.next_number) = (self.ticket_count + 1, number + 1);
+                train
+            })
     }
 }

@@ -19,12 +19,12 @@ type BlockIndex = PagedVec<BTreeSet<(BlockId, u64, TrainId)>, 1>;
 
 #[derive(Clone)]
 pub struct TicketStore {
-    /// Per train. Expired records remain until [`Self::collect_garbage`] reaches them.
+    /// Per train. Expired records remain until [`Self::collect_garbage`] deletes them.
     records: PagedVec<Option<Ticket>, 16>,
     block_index: BlockIndex,
     ticket_count: u64,
-    /// The last train that [`Self::collect_garbage`] examined.
-    collection_cursor: u32,
+    /// No record has expired up to this time.
+    collection_time_ms: u64,
 }
 
 impl TicketStore {
@@ -37,7 +37,7 @@ impl TicketStore {
             records: PagedVec::new(0),
             block_index: PagedVec::new(0),
             ticket_count: snapshot.ticket_count,
-            collection_cursor: 0,
+            collection_time_ms: 0,
         };
         store.reconfigure(configuration);
         for ticket in &snapshot.tickets {
@@ -84,16 +84,19 @@ impl TicketStore {
             .filter_map(move |(_, train)| self.find_ticket(train, time_ms))
     }
 
-    /// Examines one train, and deletes its ticket if that has expired. No reply depends on this.
+    /// Deletes the expired tickets, so that no search has to skip them. No reply depends on this.
     pub fn collect_garbage(&mut self, configuration: &Configuration, time_ms: u64) {
-        let Some(cursor) = (self.collection_cursor + 1).checked_rem(configuration.train_count)
-        else {
+        if time_ms <= self.collection_time_ms {
             return;
-        };
-        self.collection_cursor = cursor;
-        if self.find_ticket(TrainId(cursor), time_ms).is_none() {
-            self.remove_ticket(&configuration.layout, TrainId(cursor));
         }
+        let mut oldest_renewal_ms = time_ms;
+        for train in (0..configuration.train_count).map(TrainId) {
+            match self.find_ticket(train, time_ms) {
+                Some(ticket) => oldest_renewal_ms = oldest_renewal_ms.min(ticket.renewed_at_ms),
+                None => self.remove_ticket(&configuration.layout, train),
+            }
+        }
+        self.collection_time_ms = oldest_renewal_ms.saturating_add(TICKET_LIFETIME_MS);
     }
 
     pub fn issue_ticket(

@@ -1,6 +1,6 @@
 //! The derived relations of rule 25: `due`, `waits_for` and its transitive closure.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use vumara_authority::{BlockId, MAX_DEPENDENCY_COUNT, Obstacle, Ticket, TrainId};
 
@@ -10,14 +10,16 @@ use crate::{schema::Database, tickets::project_blocks};
 pub struct QueueView<'a> {
     database: &'a Database,
     is_due: BTreeMap<TrainId, bool>,
-    /// Per block, the count of its oldest tickets that were examined, and the due ones among them.
-    due_by_block: BTreeMap<BlockId, (usize, Vec<&'a Ticket>)>,
+    /// The trains whose dependencies were found to be too many, or to include the requester.
+    cannot_delay: BTreeSet<TrainId>,
 }
 
 /// A set of at most `MAX_DEPENDENCY_COUNT` trains, in insertion order.
 struct Dependencies {
     trains: [TrainId; MAX_DEPENDENCY_COUNT],
     train_count: usize,
+    /// Per block, the count of its oldest tickets that are already joined with `trains`.
+    joined_counts: BTreeMap<BlockId, usize>,
 }
 
 impl Dependencies {
@@ -64,58 +66,68 @@ impl<'a> QueueView<'a> {
         Self {
             database,
             is_due: BTreeMap::new(),
-            due_by_block: BTreeMap::new(),
+            cannot_delay: BTreeSet::new(),
         }
     }
 
     /// Returns the trains that claim `block` against a request of `train` with `rank`, oldest first.
+    /// The later ones are listed only if they lack `claimed_at_ms`.
     pub fn select_claimants(&mut self, train: TrainId, block: BlockId, rank: u64) -> Vec<TrainId> {
-        let mut claimants = Vec::new();
-        // A due ticket waits for all older ones, so any further one has too many dependencies.
-        for index in 0..=MAX_DEPENDENCY_COUNT {
-            let Some(ticket) = self.select_due(block, rank, index) else {
-                break;
-            };
-            if ticket.train != train
-                && (self.database.classify_entries(ticket))
+        let database = self.database;
+        let (mut claimants, mut closure) = (Vec::new(), None);
+        let leading = self.select_leading(block, rank).iter();
+        for ticket in leading.filter_map(|&(_, other)| database.tickets.get(other)) {
+            if ticket.train == train
+                || (!claimants.is_empty() && ticket.claimed_at_ms.is_some())
+                || !self.test_due(ticket.train)
+                || !(database.classify_entries(ticket))
                     .any(|(entry_block, is_available, _)| entry_block == block && is_available)
-                && self.can_delay_train(ticket, train)
             {
-                claimants.push(ticket.train);
+                continue;
             }
+            // A due ticket waits for all older ones, so the closures form a chain.
+            let dependencies = closure.get_or_insert_with(|| Dependencies {
+                trains: [train; MAX_DEPENDENCY_COUNT],
+                train_count: 0,
+                joined_counts: BTreeMap::new(),
+            });
+            if self.cannot_delay.contains(&ticket.train)
+                || !self.can_delay_train(dependencies, ticket, train)
+            {
+                self.cannot_delay.insert(ticket.train);
+                break;
+            }
+            claimants.push(ticket.train);
         }
         claimants
     }
 
-    /// Returns the ticket at `index` among the due tickets in `block` below `rank`, oldest first.
-    fn select_due(&mut self, block: BlockId, rank: u64, index: usize) -> Option<&'a Ticket> {
-        let database = self.database;
-        let older = database.tickets.select_older(block, rank);
-        older.get(index)?;
-        let (examined_count, due_tickets) = self.due_by_block.entry(block).or_default();
-        while due_tickets.len() <= index {
-            let &(_, train) = older.get(*examined_count)?;
-            *examined_count += 1;
-            let ticket = database.tickets.get(train)?;
-            let is_due = || !ticket.is_paused && database.has_due_entries(ticket);
-            if *self.is_due.entry(train).or_insert_with(is_due) {
-                due_tickets.push(ticket);
-            }
-        }
-        Some(due_tickets[index]).filter(|ticket| ticket.number < rank)
+    /// Returns the `(number, train)` of the tickets that count in `block` below `rank`, oldest first.
+    fn select_leading(&self, block: BlockId, rank: u64) -> &'a [(u64, TrainId)] {
+        let older = self.database.tickets.select_older(block, rank);
+        &older[..older.len().min(MAX_DEPENDENCY_COUNT + 1)]
     }
 
-    /// Whether the dependencies of `ticket` are within their limit and exclude `train`.
-    fn can_delay_train(&mut self, ticket: &Ticket, train: TrainId) -> bool {
-        let mut dependencies = Dependencies {
-            trains: [train; MAX_DEPENDENCY_COUNT],
-            train_count: 0,
-        };
+    /// Whether `train` has a due ticket.
+    fn test_due(&mut self, train: TrainId) -> bool {
+        let database = self.database;
+        *self.is_due.entry(train).or_insert_with(|| {
+            (database.tickets.get(train))
+                .is_some_and(|ticket| !ticket.is_paused && database.has_due_entries(ticket))
+        })
+    }
+
+    /// Extends `dependencies` to those of `ticket`. Returns whether they are within their limit and
+    /// exclude `train`.
+    fn can_delay_train(
+        &mut self,
+        dependencies: &mut Dependencies,
+        ticket: &Ticket,
+        train: TrainId,
+    ) -> bool {
         let mut waiter = ticket.train;
-        let mut visited_count = 0;
-        while self.test_awaited_trains(waiter, |other| {
-            other != train && dependencies.try_insert(other)
-        }) {
+        let mut visited_count = dependencies.train_count;
+        while self.join_awaited_trains(dependencies, waiter, train) {
             if visited_count == dependencies.train_count {
                 return true;
             }
@@ -125,11 +137,12 @@ impl<'a> QueueView<'a> {
         false
     }
 
-    /// Whether every train that `waiter` directly waits for satisfies `predicate`.
-    fn test_awaited_trains(
+    /// Inserts every train that `waiter` directly waits for, unless one is `excluded` or does not fit.
+    fn join_awaited_trains(
         &mut self,
+        dependencies: &mut Dependencies,
         waiter: TrainId,
-        mut predicate: impl FnMut(TrainId) -> bool,
+        excluded: TrainId,
     ) -> bool {
         let database = self.database;
         database.tickets.get(waiter).is_none_or(|ticket| {
@@ -137,11 +150,19 @@ impl<'a> QueueView<'a> {
                 let leader = (database.yields.get(waiter))
                     .filter(|order| order.block == block)
                     .and_then(|order| order.leader);
-                let older = (0..).map_while(|index| self.select_due(block, ticket.number, index));
+                let older = self.select_leading(block, ticket.number);
+                let joined_count = dependencies.joined_counts.entry(block).or_default();
+                let unjoined = older.get(*joined_count..).unwrap_or_default();
+                *joined_count += unjoined.len();
                 (database.select_holder(block).into_iter())
                     .chain(leader)
-                    .chain(older.map(|other| other.train))
-                    .all(&mut predicate)
+                    .chain(
+                        unjoined
+                            .iter()
+                            .map(|it| it.1)
+                            .filter(|&it| self.test_due(it)),
+                    )
+                    .all(|other| other != excluded && dependencies.try_insert(other))
             })
         })
     }

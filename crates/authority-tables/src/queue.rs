@@ -14,7 +14,18 @@ use crate::tickets::is_claim_expired;
 #[derive(Clone, Default)]
 pub(crate) struct QueueCache {
     due_masks: HashMap<TrainId, Option<u64>>,
-    may_delay: HashMap<TrainId, bool>,
+    /// The trains that wait for the requester, or for too many others.
+    rejected_trains: Vec<TrainId>,
+    /// Valid for one block's claimants.
+    cursors: HashMap<BlockId, Cursor>,
+}
+
+/// A position among the waiters of a block.
+#[derive(Clone, Copy, Default)]
+struct Cursor {
+    index: usize,
+    /// The unexpired tickets below `index`.
+    live_count: usize,
 }
 
 /// Evaluates the tickets against one request of `requester`.
@@ -27,7 +38,7 @@ pub(crate) struct QueueSearch<'a> {
 impl<'a> QueueSearch<'a> {
     pub fn new(tables: &'a Tables, requester: TrainId, cache: &'a mut QueueCache) -> Self {
         cache.due_masks.clear();
-        cache.may_delay.clear();
+        cache.rejected_trains.clear();
         Self {
             tables,
             requester,
@@ -36,26 +47,35 @@ impl<'a> QueueSearch<'a> {
     }
 
     /// Returns the trains whose tickets claim `block`, oldest first, if it has `rank` in the request.
+    /// After the first, it omits those whose claim is recorded already.
     pub fn list_claimants(&mut self, block: BlockId, rank: u64) -> Vec<TrainId> {
         let tables = self.tables;
-        let mut tickets = Vec::new();
-        for ticket in tables
-            .tickets
-            .list_older_tickets(block, rank, tables.batch_time_ms)
-        {
+        let mut claimants = Vec::new();
+        // Each due ticket waits for the older ones, so its dependencies extend theirs.
+        let mut dependencies = Dependencies::new();
+        self.cache.cursors.clear();
+        let mut cursor = Cursor::default();
+        while let Some(ticket) = tables.advance_cursor(&mut cursor, block, rank) {
+            let is_recorded =
+                ticket.claimed_at_ms.is_some() && !is_claim_expired(ticket, tables.batch_time_ms);
             if ticket.train != self.requester
+                && (claimants.is_empty() || !is_recorded)
                 && let Some(mask) = self.find_due_mask(ticket)
                 && let Some(index) = tables
                     .list_ticket_blocks(ticket)
                     .position(|other| other == block)
                 && mask & (1 << index) != 0
-                && self.may_delay_requester(ticket)
             {
-                tickets.push(ticket);
+                if self.cache.rejected_trains.contains(&ticket.train)
+                    || (self.collect_dependencies(&mut dependencies, ticket.train)).is_none()
+                {
+                    self.cache.rejected_trains.push(ticket.train);
+                    break;
+                }
+                claimants.push(ticket.train);
             }
         }
-        tickets.sort_by_key(|ticket| ticket.number);
-        tickets.iter().map(|ticket| ticket.train).collect()
+        claimants
     }
 
     /// Returns the mask of the available entries of `ticket`, or `None` unless it is due.
@@ -67,27 +87,29 @@ impl<'a> QueueSearch<'a> {
         *entry.or_insert_with(|| self.tables.compute_available_mask(ticket))
     }
 
-    fn may_delay_requester(&mut self, ticket: &Ticket) -> bool {
-        if let Some(&may_delay) = self.cache.may_delay.get(&ticket.train) {
-            return may_delay;
-        }
-        let may_delay = self.collect_dependencies(ticket.train).is_some();
-        self.cache.may_delay.insert(ticket.train, may_delay);
-        may_delay
-    }
-
     /// Searches breadth first from `root`. Returns `None` on reaching the requester, or more than
     /// `MAX_DEPENDENCY_COUNT` trains.
-    fn collect_dependencies(&mut self, root: TrainId) -> Option<Dependencies> {
+    fn collect_dependencies(
+        &mut self,
+        dependencies: &mut Dependencies,
+        root: TrainId,
+    ) -> Option<()> {
         let tables = self.tables;
-        let mut dependencies = Dependencies::new();
         let mut next_train = Some(root);
-        let mut visited_count = 0;
+        let mut visited_count = dependencies.len();
         while let Some(train) = next_train {
             if let Some(ticket) = tables.tickets.get_ticket(train, tables.batch_time_ms) {
                 for block in tables.list_ticket_blocks(ticket) {
                     if let Some(holder) = tables.find_holder(block) {
-                        self.add_dependency(&mut dependencies, holder)?;
+                        self.add_dependency(dependencies, holder)?;
+                    }
+                    let mut cursor = self.cache.cursors.get(&block).copied().unwrap_or_default();
+                    while let Some(older) = tables.advance_cursor(&mut cursor, block, ticket.number)
+                    {
+                        if self.find_due_mask(older).is_some() {
+                            self.add_dependency(dependencies, older.train)?;
+                        }
+                        self.cache.cursors.insert(block, cursor);
                     }
                 }
                 if let Some(order) = tables.yield_orders.get_order(train)
@@ -96,18 +118,13 @@ impl<'a> QueueSearch<'a> {
                         .list_ticket_blocks(ticket)
                         .any(|block| block == order.block)
                 {
-                    self.add_dependency(&mut dependencies, leader)?;
-                }
-                for older in tables.list_preceding_tickets(ticket) {
-                    if self.find_due_mask(older).is_some() {
-                        self.add_dependency(&mut dependencies, older.train)?;
-                    }
+                    self.add_dependency(dependencies, leader)?;
                 }
             }
             next_train = dependencies.get(visited_count).copied();
             visited_count += 1;
         }
-        Some(dependencies)
+        Some(())
     }
 
     fn add_dependency(&self, dependencies: &mut Dependencies, train: TrainId) -> Option<()> {
@@ -120,6 +137,25 @@ impl<'a> QueueSearch<'a> {
 type Dependencies = ArrayVec<TrainId, MAX_DEPENDENCY_COUNT>;
 
 impl Tables {
+    /// Returns the next ticket that counts in `block`, if its number is below `number_limit`.
+    fn advance_cursor(
+        &self,
+        cursor: &mut Cursor,
+        block: BlockId,
+        number_limit: u64,
+    ) -> Option<&Ticket> {
+        let waiters = self.tickets.get_waiters(block);
+        while cursor.live_count <= MAX_DEPENDENCY_COUNT {
+            let &(_, train) = waiters.get(cursor.index).filter(|it| it.0 < number_limit)?;
+            cursor.index += 1;
+            if let Some(ticket) = self.tickets.get_ticket(train, self.batch_time_ms) {
+                cursor.live_count += 1;
+                return Some(ticket);
+            }
+        }
+        None
+    }
+
     pub(crate) fn list_ticket_blocks(&self, ticket: &Ticket) -> impl Iterator<Item = BlockId> {
         ticket
             .entries

@@ -10,7 +10,7 @@ use vumara_authority::{
 use crate::paged::PagedArray;
 use crate::trains::PathBuffer;
 
-/// An expired ticket stays stored until its train's next request, and is skipped on reading. An
+/// An expired ticket stays stored until the next issue or renewal, and is skipped on reading. An
 /// expired claim is reset by the next write to its ticket, so readers check [`is_claim_expired`].
 #[derive(Clone)]
 pub(crate) struct TicketTable {
@@ -18,8 +18,10 @@ pub(crate) struct TicketTable {
     issued_count: u64,
     /// Indexed by train.
     rows: PagedArray<Ticket>,
-    /// Indexed by block: the trains whose stored tickets have an entry in it, in any order.
-    waiters: PagedArray<Vec<TrainId>>,
+    /// Indexed by block: the trains whose stored tickets have an entry in it, by ticket number.
+    waiters: PagedArray<Vec<(u64, TrainId)>>,
+    /// No stored ticket has expired up to this batch time.
+    purge_time_ms: u64,
 }
 
 impl TicketTable {
@@ -33,6 +35,7 @@ impl TicketTable {
             issued_count: snapshot.ticket_count,
             rows: PagedArray::default(),
             waiters: PagedArray::default(),
+            purge_time_ms: 0,
         };
         for ticket in &snapshot.tickets {
             table.insert_ticket(ticket.clone());
@@ -54,16 +57,37 @@ impl TicketTable {
             .filter(|ticket| is_live(ticket, batch_time_ms))
     }
 
-    /// Returns the unexpired tickets with an entry in `block` and a number below `number_limit`.
+    /// Returns the unexpired tickets with an entry in `block` and a number below `number_limit`,
+    /// oldest first.
     pub fn list_older_tickets(
         &self,
         block: BlockId,
         number_limit: u64,
         batch_time_ms: u64,
     ) -> impl Iterator<Item = &Ticket> {
-        (self.waiters.get(block.0).into_iter().flatten())
-            .filter_map(move |&train| self.get_ticket(train, batch_time_ms))
-            .filter(move |ticket| ticket.number < number_limit)
+        (self.get_waiters(block).iter())
+            .take_while(move |&&(number, _)| number < number_limit)
+            .filter_map(move |&(_, train)| self.get_ticket(train, batch_time_ms))
+    }
+
+    /// Returns the number and the train of each stored ticket with an entry in `block`, oldest first.
+    pub fn get_waiters(&self, block: BlockId) -> &[(u64, TrainId)] {
+        self.waiters.get(block.0).map_or(&[], Vec::as_slice)
+    }
+
+    /// Deletes the expired tickets, so that searches need not skip them again and again.
+    fn purge_tickets(&mut self, batch_time_ms: u64) {
+        if batch_time_ms <= self.purge_time_ms {
+            return;
+        }
+        let (live, expired): (Vec<_>, Vec<_>) =
+            (self.rows.iter()).partition(|ticket| is_live(ticket, batch_time_ms));
+        let oldest_ms =
+            (live.iter().map(|ticket| ticket.renewed_at_ms)).fold(batch_time_ms, u64::min);
+        self.purge_time_ms = oldest_ms.saturating_add(TICKET_LIFETIME_MS);
+        for train in Vec::from_iter(expired.iter().map(|ticket| ticket.train)) {
+            self.remove_ticket(train);
+        }
     }
 
     /// Stores `ticket`, whose train has no stored ticket.
@@ -71,7 +95,8 @@ impl TicketTable {
         for entry in &ticket.entries {
             let block = self.layout.segment_block(entry.segment);
             let waiters = self.waiters.get_slot(block.0).get_or_insert_default();
-            waiters.push(ticket.train);
+            let index = waiters.partition_point(|&(number, _)| number < ticket.number);
+            waiters.insert(index, (ticket.number, ticket.train));
         }
         self.rows.insert(ticket.train.0, ticket);
     }
@@ -82,7 +107,9 @@ impl TicketTable {
         for entry in &ticket.entries {
             let block = self.layout.segment_block(entry.segment);
             self.waiters.get_slot(block.0).take_if(|waiters| {
-                waiters.retain(|&waiter| waiter != train);
+                if let Ok(index) = waiters.binary_search(&(ticket.number, train)) {
+                    waiters.remove(index);
+                }
                 waiters.is_empty()
             });
         }
@@ -91,7 +118,7 @@ impl TicketTable {
 
     /// Deletes every ticket that has an entry in `block`.
     pub fn delete_by_block(&mut self, block: BlockId) {
-        for train in self.waiters.remove(block.0).unwrap_or_default() {
+        for (_, train) in self.waiters.remove(block.0).unwrap_or_default() {
             self.remove_ticket(train);
         }
     }
@@ -104,6 +131,7 @@ impl TicketTable {
         is_paused: bool,
         batch_time_ms: u64,
     ) {
+        self.purge_tickets(batch_time_ms);
         self.remove_ticket(train);
         let entries = segments.iter().map(|&segment| TicketEntry {
             segment,
@@ -129,6 +157,7 @@ impl TicketTable {
         is_paused: bool,
         batch_time_ms: u64,
     ) {
+        self.purge_tickets(batch_time_ms);
         let Some(ticket) = get_writable_ticket(&mut self.rows, train, batch_time_ms) else {
             return;
         };
@@ -167,7 +196,7 @@ impl TicketTable {
 
     /// Sets `is_overtaken` in other trains' entries in `block`, which `holder` has taken with `rank`.
     pub fn record_grant(&mut self, holder: TrainId, block: BlockId, rank: u64, batch_time_ms: u64) {
-        for &train in self.waiters.get(block.0).into_iter().flatten() {
+        for &(_, train) in self.waiters.get(block.0).into_iter().flatten() {
             if train != holder
                 && let Some(ticket) = get_writable_ticket(&mut self.rows, train, batch_time_ms)
             {

@@ -11,7 +11,8 @@ pub const TICKET_LIFETIME_MS: u64 = 8_000;
 pub const CLAIM_DURATION_MS: u64 = 60_000;
 /// The most doublings of [`CLAIM_DURATION_MS`].
 pub const MAX_CLAIM_EXPIRY_COUNT: u8 = 4;
-/// The most trains for which a train may wait while its ticket delays others. It bounds the search.
+/// The most trains for which a train may wait while its ticket delays others. Only one more of a
+/// block's tickets, the oldest, have an effect there. That bounds the search.
 pub const MAX_DEPENDENCY_COUNT: usize = 64;
 
 /// The holder of a block.

@@ -70,6 +70,15 @@ impl Model {
             .collect()
     }
 
+    /// The tickets that count in `block`, oldest first.
+    fn list_leading_tickets(&self, block: BlockId) -> Vec<&Ticket> {
+        let mut tickets = Vec::from_iter(&self.state.tickets);
+        tickets.retain(|it| (it.entries.iter()).any(|it| self.get_block(it.segment) == block));
+        tickets.sort_by_key(|ticket| ticket.number);
+        tickets.truncate(MAX_DEPENDENCY_COUNT + 1);
+        tickets
+    }
+
     pub fn is_available(&self, ticket: &Ticket, entry: &TicketEntry) -> bool {
         matches!(
             self.find_obstacle(ticket.train, entry.segment, 0),
@@ -112,8 +121,9 @@ impl Model {
             };
             let holders = (self.list_awaited_blocks(ticket).into_iter())
                 .filter_map(|it| self.find_holder(it));
-            let due_tickets =
-                (self.list_earlier_tickets(ticket).into_iter()).filter(|it| self.is_due(it));
+            let due_tickets = (self.list_awaited_blocks(ticket).into_iter())
+                .flat_map(|block| self.list_leading_tickets(block))
+                .filter(|it| it.number < ticket.number && self.is_due(it));
             let leader = self
                 .find_yield_order(train)
                 .filter(|it| self.list_awaited_blocks(ticket).contains(&it.block))
@@ -126,9 +136,7 @@ impl Model {
 
     /// The trains that claim `block` against a request of `train` with `rank`, oldest first.
     pub(super) fn list_claimants(&self, train: TrainId, block: BlockId, rank: u64) -> Vec<TrainId> {
-        let mut tickets = Vec::from_iter(&self.state.tickets);
-        tickets.sort_by_key(|ticket| ticket.number);
-        (tickets.into_iter())
+        (self.list_leading_tickets(block).into_iter())
             .filter(|ticket| ticket.train != train && ticket.number < rank)
             .filter(|ticket| {
                 (ticket.entries.iter())

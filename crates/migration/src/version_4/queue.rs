@@ -1,5 +1,8 @@
 //! Decides which blocks are queued against a request (rule 25).
 
+use std::collections::BTreeMap;
+use std::iter::{Peekable, from_fn};
+
 use smallvec::SmallVec;
 use vumara_authority::{BlockId, MAX_DEPENDENCY_COUNT, Obstacle, SegmentId, Ticket, TrainId};
 
@@ -33,8 +36,14 @@ pub struct QueueView<'a> {
     requester: TrainId,
     /// The results of [`compute_due_mask`].
     due_masks: Cache<Option<u64>>,
-    /// The results of [`can_delay`].
-    delay_results: Cache<bool>,
+    /// The trains whose dependencies exceed the limit, or include the requester.
+    rejected_trains: SmallVec<[TrainId; 8]>,
+}
+
+/// The dependencies found so far, and per visited block the tickets that are still to be examined.
+struct DependencySearch<'a, Tickets: Iterator<Item = &'a Ticket>> {
+    trains: SmallVec<[TrainId; MAX_DEPENDENCY_COUNT]>,
+    remaining_tickets: BTreeMap<BlockId, Peekable<Tickets>>,
 }
 
 impl<'a> QueueView<'a> {
@@ -43,33 +52,99 @@ impl<'a> QueueView<'a> {
             state,
             requester,
             due_masks: Cache::default(),
-            delay_results: Cache::default(),
+            rejected_trains: SmallVec::new(),
         }
     }
 
-    /// Returns the trains whose tickets claim `block` against a request with `rank`.
+    /// Returns the oldest train whose ticket claims `block` against a request with `rank`, followed
+    /// by the other such trains whose claim has not begun.
+    ///
+    /// A ticket depends on the older due ones in `block`, and so on all of their dependencies. One
+    /// search therefore serves them all, and its first failure holds for every later ticket.
     pub fn list_claimants(&mut self, block: BlockId, rank: u64) -> Claimants {
-        let Self {
-            state, requester, ..
-        } = *self;
-        let is_claiming = |ticket: &&Ticket| {
-            let compute_mask = || compute_due_mask(state, ticket);
-            let Some(mask) = self.due_masks.get_or_compute(ticket.train, compute_mask) else {
-                return false;
-            };
-            iter_awaited_blocks(&state.configuration.layout, ticket)
+        let state = self.state;
+        let iter_tickets = |block| iter_leading_tickets(state, block);
+        let (mut claimants, mut search) = (Claimants::new(), None);
+        for ticket in iter_tickets(block).take_while(|ticket| ticket.number < rank) {
+            let has_begun =
+                ticket.claimed_at_ms.is_some() && !is_claim_expired(ticket, state.time_ms);
+            if ticket.train == self.requester
+                || (has_begun && !claimants.is_empty())
+                || !self.is_due_for(ticket, block)
+            {
+                continue;
+            }
+            if self.rejected_trains.contains(&ticket.train) {
+                break;
+            }
+            let search = search.get_or_insert_with(|| DependencySearch {
+                trains: SmallVec::new(),
+                remaining_tickets: BTreeMap::new(),
+            });
+            if !self.add_dependencies(search, ticket.train, iter_tickets) {
+                self.rejected_trains.push(ticket.train);
+                break;
+            }
+            claimants.push(ticket.train);
+        }
+        claimants
+    }
+
+    fn find_due_mask(&mut self, ticket: &Ticket) -> Option<u64> {
+        (self.due_masks).get_or_compute(ticket.train, || compute_due_mask(self.state, ticket))
+    }
+
+    /// Tests whether `ticket` is due, and has an available entry in `block`.
+    fn is_due_for(&mut self, ticket: &Ticket, block: BlockId) -> bool {
+        self.find_due_mask(ticket).is_some_and(|mask| {
+            iter_awaited_blocks(&self.state.configuration.layout, ticket)
                 .position(|awaited| awaited == block)
                 .is_some_and(|index| mask & (1 << index) != 0)
-                && self.delay_results.get_or_compute(ticket.train, || {
-                    can_delay(state, ticket.train, requester, &mut self.due_masks)
-                })
-        };
-        (state.tickets.iter_older(block, rank, state.time_ms))
-            .filter(|ticket| ticket.train != requester)
-            .filter(is_claiming)
-            .map(|ticket| ticket.train)
-            .collect()
+        })
     }
+
+    /// Adds those of `waiter` to `search`. Returns false if they exceed [`MAX_DEPENDENCY_COUNT`], or
+    /// include the requester.
+    fn add_dependencies<Tickets: Iterator<Item = &'a Ticket>>(
+        &mut self,
+        search: &mut DependencySearch<'a, Tickets>,
+        waiter: TrainId,
+        iter_tickets: impl Fn(BlockId) -> Tickets,
+    ) -> bool {
+        let (state, requester) = (self.state, self.requester);
+        let mut pending_trains = SmallVec::<[TrainId; MAX_DEPENDENCY_COUNT]>::from_slice(&[waiter]);
+        while let Some(train) = pending_trains.pop() {
+            let Some(ticket) = state.tickets.find_ticket(train, state.time_ms) else {
+                continue;
+            };
+            for block in iter_awaited_blocks(&state.configuration.layout, ticket) {
+                let remaining = (search.remaining_tickets.entry(block))
+                    .or_insert_with(|| iter_tickets(block).peekable());
+                let due_trains = from_fn(|| remaining.next_if(|it| it.number < ticket.number))
+                    .filter(|older| self.find_due_mask(older).is_some())
+                    .map(|older| older.train);
+                let yield_order = state.trains.get_record(train).find_yield_order(block);
+                let leader = yield_order.and_then(|order| order.leader);
+                let holder = state.find_holder(block);
+                for dependency in holder.into_iter().chain(leader).chain(due_trains) {
+                    if search.trains.contains(&dependency) {
+                        continue;
+                    }
+                    if dependency == requester || search.trains.len() == MAX_DEPENDENCY_COUNT {
+                        return false;
+                    }
+                    search.trains.push(dependency);
+                    pending_trains.push(dependency);
+                }
+            }
+        }
+        true
+    }
+}
+
+/// Returns the tickets that count in `block`, oldest first.
+fn iter_leading_tickets(state: &State, block: BlockId) -> impl Iterator<Item = &Ticket> {
+    state.tickets.iter_older(block, u64::MAX, state.time_ms)
 }
 
 /// Returns a mask in which bit `i` is set if entry `i` is available, or `None` unless `ticket` is due.
@@ -105,46 +180,4 @@ fn is_passing(state: &State, view: &TrainView, segment: SegmentId, obstacle: Obs
         && state.find_holder(block).is_none_or(|holder| {
             state.trains.get_record(holder).is_active() && !TrainView::new(state, holder).has_stop()
         })
-}
-
-/// Tests whether `waiter` has at most [`MAX_DEPENDENCY_COUNT`] dependencies, none being `requester`.
-fn can_delay(
-    state: &State,
-    waiter: TrainId,
-    requester: TrainId,
-    due_masks: &mut Cache<Option<u64>>,
-) -> bool {
-    let mut dependencies = SmallVec::<[TrainId; MAX_DEPENDENCY_COUNT]>::new();
-    let mut pending_trains = SmallVec::<[TrainId; MAX_DEPENDENCY_COUNT]>::from_slice(&[waiter]);
-    while let Some(train) = pending_trains.pop() {
-        let Some(ticket) = state.tickets.find_ticket(train, state.time_ms) else {
-            continue;
-        };
-        for block in iter_awaited_blocks(&state.configuration.layout, ticket) {
-            let is_due = |older: &&Ticket| {
-                let compute_mask = || compute_due_mask(state, older);
-                due_masks
-                    .get_or_compute(older.train, compute_mask)
-                    .is_some()
-            };
-            let older_tickets = state
-                .tickets
-                .iter_older(block, ticket.number, state.time_ms);
-            let due_trains = older_tickets.filter(is_due).map(|older| older.train);
-            let yield_order = state.trains.get_record(train).find_yield_order(block);
-            let leader = yield_order.and_then(|order| order.leader);
-            let holder = state.find_holder(block);
-            for dependency in holder.into_iter().chain(leader).chain(due_trains) {
-                if dependencies.contains(&dependency) {
-                    continue;
-                }
-                if dependency == requester || dependencies.len() == MAX_DEPENDENCY_COUNT {
-                    return false;
-                }
-                dependencies.push(dependency);
-                pending_trains.push(dependency);
-            }
-        }
-    }
-    true
 }
