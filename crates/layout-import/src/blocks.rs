@@ -59,11 +59,13 @@ pub(crate) fn derive_layout(
         visits: vec![Visit::Never; graph.pieces.len()],
     };
     let mut names = NameAllocator::default();
+    let mut link_lengths_m = Vec::new();
     for pieces in &blocks {
         let walks = finder.find_links(pieces)?;
-        let length_m = (walks.iter())
-            .map(|walk| walk.iter().map(|end| graph.pieces[end / 2].length_m).sum())
-            .fold(1.0, f64::max);
+        let lengths_m =
+            (walks.iter()).map(|walk| walk.iter().map(|end| graph.pieces[end / 2].length_m).sum());
+        link_lengths_m.extend(lengths_m.clone());
+        let length_m = lengths_m.fold(1.0, f64::max);
         let links = Vec::from_iter(walks.iter().map(|walk| {
             let exit = walk[walk.len() - 1] ^ 1;
             (boundary_numbers[walk[0]], boundary_numbers[exit])
@@ -111,7 +113,7 @@ pub(crate) fn derive_layout(
         &unprotected_ends,
     );
     Ok(Import {
-        layout: builder.build()?,
+        layout: builder.build()?.with_link_lengths(&link_lengths_m),
         source_format,
         boundary_names,
         warnings,

@@ -6,7 +6,7 @@ use rand::seq::SliceRandom;
 use vumara_layout::{BlockId, Layout};
 use vumara_layout_import::{Import, ImportOptions, import_layout};
 
-const STRINGS: [&[u8]; 22] = [
+const STRINGS: [&[u8]; 27] = [
     b"",
     b"railway",
     b"rail",
@@ -29,6 +29,11 @@ const STRINGS: [&[u8]; 22] = [
     b"railway:maxspeed:diverging",
     b"40",
     b"signals",
+    b"railway:maxspeed:straight",
+    b"15 mph/40 mph",
+    b"maxspeed:forward",
+    b"0",
+    b"slow",
 ];
 /// Tags, as indexes into `STRINGS`.
 const RAIL: (u64, u64) = (1, 2);
@@ -45,6 +50,10 @@ const BACKWARD_50_MPH: (u64, u64) = (15, 16);
 const LEFT_TURNOUT: (u64, u64) = (17, 18);
 const DIVERGING_40: (u64, u64) = (19, 20);
 const SIGNALLED_SPEED: (u64, u64) = (13, 21);
+const STRAIGHT_40: (u64, u64) = (22, 20);
+const SLASHED_SPEEDS: (u64, u64) = (13, 23);
+const FORWARD_0: (u64, u64) = (24, 25);
+const WORDED_SPEED: (u64, u64) = (13, 26);
 /// 0.001 degrees, or 111 m, in the file's unit of 100 nanodegrees.
 const STEP: i64 = 10_000;
 
@@ -484,6 +493,54 @@ fn switches_line_speeds_and_curves_are_kept() {
         ("right", "west", 80, 2),
     ];
     assert_eq!(descriptions, expected);
+}
+
+fn list_speeds(layout: &Layout, name: &str) -> Vec<Option<u16>> {
+    let segments = layout.block_segments(layout.find_block(name).unwrap());
+    Vec::from_iter(segments.map(|segment| layout.segment_line_speed_kmh(segment)))
+}
+
+#[test]
+fn a_junction_whose_tags_name_no_branch_has_their_speed_on_all_links() {
+    let (turnout, crossing): (&[&[i64]], &[&[i64]]) =
+        (&[&[180, 0], &[10]], &[&[0, 180], &[6, 186]]);
+    for (tags, ways) in [
+        (&[SWITCH, DIVERGING_40][..], turnout),
+        (&[SWITCH, LEFT_TURNOUT, STRAIGHT_40], turnout),
+        (&[SWITCH, DOUBLE_SLIP, LEFT_TURNOUT, DIVERGING_40], crossing),
+        (&[CROSSING, STRAIGHT_40], crossing),
+    ] {
+        let speeds_kmh = list_speeds(
+            &import_groups(&encode_junction(tags, ways)).unwrap(),
+            "node/1000",
+        );
+        assert_eq!(
+            speeds_kmh,
+            vec![Some(40); speeds_kmh.len().max(4)],
+            "tags={tags:?}"
+        );
+    }
+}
+
+#[test]
+fn an_unknown_value_gives_its_lowest_speed_and_a_warning() {
+    for (tags, expected, expects_warning) in [
+        (&[RAIL, SLASHED_SPEEDS][..], [Some(24); 2], true),
+        (&[RAIL, SPEED_120, FORWARD_0], [Some(1), Some(120)], true),
+        (&[RAIL, WORDED_SPEED], [None; 2], true),
+        (
+            &[RAIL, SIGNALLED_SPEED, BACKWARD_50_MPH],
+            [None, Some(80)],
+            false,
+        ),
+    ] {
+        let groups = [encode_line(2), encode_way(7, &[1, 2], tags, &[])];
+        let import = run_import(&encode_file("OsmSchema-V0.6", &groups)).unwrap();
+        assert_eq!(list_speeds(&import.layout, "way/7/1"), expected);
+        let has_warning =
+            (import.warnings.iter()).any(|it| it.contains("speed") && it.contains("way/7"));
+        assert_eq!(has_warning, expects_warning, "tags={tags:?}");
+    }
 }
 
 #[test]

@@ -291,7 +291,21 @@ fn create_link_count_error(block: BlockId, link_count: usize) -> LayoutError {
 impl Layout {
     /// Applies [`Self::check_new_blocks`] to every block. Call it before a new cluster adopts a file.
     pub fn check_new_layout_rules(&self) -> Result<(), LayoutError> {
+        self.check_whole_lengths()?;
         self.check_new_blocks(self.blocks())
+    }
+
+    /// Refuses a layout whose JSON file had a length that was rounded up, since a train's permitted
+    /// distance would then end beyond its track. An existing cluster's file still opens.
+    pub fn check_whole_lengths(&self) -> Result<(), LayoutError> {
+        self.raised_length.map_or(Ok(()), |(block, length_m)| {
+            let reason = "must be whole metres: round it down";
+            Err(LayoutError::new(
+                format!("blocks[{block}].length_m"),
+                length_m,
+                reason,
+            ))
+        })
     }
 
     /// Checks the rules that loading omits, because an existing cluster's blocks may violate them: no

@@ -32,6 +32,7 @@ mod format;
 mod generator;
 mod ids;
 mod json;
+mod lengths;
 mod matching;
 mod model;
 mod names;

@@ -95,6 +95,9 @@ pub struct Layout {
     pub(crate) switches: SparseLists<Switch>,
     /// Per segment. Segments beyond its end have no line speed.
     pub(crate) line_speeds_kmh: Vec<Option<u16>>,
+    /// The first block whose length in a JSON file was rounded up, with that length.
+    pub(crate) raised_length: Option<(BlockId, f64)>,
+    pub(crate) has_imported_lengths: OnceLock<bool>,
     pub(crate) digest: OnceLock<[u8; 32]>,
     pub(crate) blocks_by_name: OnceLock<Vec<BlockId>>,
 }
@@ -205,7 +208,7 @@ impl Layout {
         &self.block_names[block.0]
     }
 
-    /// The length of `block`, at least 1 m. All its segments count as having this length.
+    /// The length of `block`, at least 1 m. For a distance, use [`Self::compute_safe_length_m`].
     #[inline]
     pub fn block_length_m(&self, block: BlockId) -> u32 {
         self.lengths_m[block.index()]

@@ -108,6 +108,7 @@ pub fn run(config: &ClusterConfig, arguments: Arguments) -> Result<()> {
     let mut change = unchanged.clone();
     if let Some(path) = &arguments.layout {
         let target = Layout::load(path)?;
+        (target.check_whole_lengths()).with_context(|| path.display().to_string())?;
         let mut current = Layout::clone(&layout);
         if let Some(path) = (arguments.origin_from.as_ref()).filter(|_| !layout.has_origin()) {
             current = layout.with_origin_of(&Layout::load(path)?).with_context(|| {

@@ -14,9 +14,9 @@
 //!   junctions that may lack a turn.
 //! - **Buffer stops:** Each ends the track. One on a through line, or with a station or over 50 m
 //!   of track behind it, gives a warning.
-//! - **Line speeds:** Numbers in `maxspeed`, `maxspeed:forward` and `maxspeed:backward`. On a
-//!   turnout with `railway:turnout_side`, also `railway:maxspeed:straight` and
-//!   `railway:maxspeed:diverging`.
+//! - **Line speeds:** The lowest number in `maxspeed`, `maxspeed:forward` and `maxspeed:backward`.
+//!   At a junction, also `railway:maxspeed:straight` and `railway:maxspeed:diverging`. Unless it is
+//!   a turnout with `railway:turnout_side`, the lower of these applies to all of its links.
 //! - **Platforms, stations:** Stop positions, halts and stations on the track, with their `name`
 //! - **Names:** `node/ID` for junctions, otherwise `way/ID/1`, `way/ID/2`, ...
 //!

@@ -12,7 +12,7 @@ use rayon::ThreadPoolBuilder;
 use rayon::iter::{ParallelBridge, ParallelIterator};
 use vumara_layout::{FormatError, LayoutError, sanitize_name};
 
-use super::speeds::{parse_branch_speeds, parse_way_speeds};
+use super::speeds::{has_unclear_speed, parse_branch_speeds, parse_way_speeds};
 use crate::network::{Coordinate, SpeedPair};
 
 const SUPPORTED_FEATURES: [&str; 3] = ["OsmSchema-V0.6", "DenseNodes", "LocationsOnWays"];
@@ -58,6 +58,7 @@ pub(super) struct Node {
     pub station_name: String,
     /// Over the left and the right branch of a turnout.
     pub branch_speeds_kmh: SpeedPair,
+    pub has_unclear_speed: bool,
 }
 
 pub(super) struct Map {
@@ -65,6 +66,8 @@ pub(super) struct Map {
     pub ways: Vec<(i64, Vec<i64>)>,
     /// By way id: along the way, and against it.
     pub way_speeds_kmh: HashMap<i64, SpeedPair>,
+    /// The ids of the ways for which [`has_unclear_speed`] holds.
+    pub unclear_speed_ways: Vec<i64>,
     /// An extract may lack nodes that its ways name.
     pub nodes: HashMap<i64, Node>,
 }
@@ -87,6 +90,7 @@ impl Map {
 struct WayRecord {
     node_ids: Vec<i64>,
     speeds_kmh: SpeedPair,
+    has_unclear_speed: bool,
     /// The nodes whose coordinates the way itself stores.
     nodes: Vec<(i64, Node)>,
 }
@@ -148,11 +152,13 @@ pub(super) fn read_map(
     let mut map = Map {
         ways: Vec::new(),
         way_speeds_kmh: HashMap::new(),
+        unclear_speed_ways: Vec::new(),
         nodes: HashMap::new(),
     };
     for (id, way) in ways {
         map.ways.push((id, way.node_ids));
         map.way_speeds_kmh.insert(id, way.speeds_kmh);
+        (map.unclear_speed_ways).extend(way.has_unclear_speed.then_some(id));
         map.nodes.extend(way.nodes);
     }
     // A separate node has tags, so it replaces a way's copy.
@@ -261,9 +267,11 @@ fn convert_way(way: &Way, strings: &Strings) -> Result<WayRecord, LayoutError> {
     let nodes = (way.refs().zip(way.node_locations()))
         .filter(|(_, location)| location.nano_lat() != UNDEFINED_NANO_LATITUDE)
         .map(|(id, location)| create_node(id, location.lon(), location.lat(), &Tags::new()));
+    let tags = resolve_tags(way.raw_tags(), strings).collect();
     Ok(WayRecord {
         node_ids: way.refs().collect(),
-        speeds_kmh: parse_way_speeds(&resolve_tags(way.raw_tags(), strings).collect()),
+        speeds_kmh: parse_way_speeds(&tags),
+        has_unclear_speed: has_unclear_speed(&tags),
         nodes: nodes.collect::<Result<_, _>>()?,
     })
 }
@@ -280,6 +288,7 @@ fn create_node(
         coordinate: Coordinate::new(longitude, latitude, || format!("node/{id}"))?,
         kind,
         branch_speeds_kmh: parse_branch_speeds(tags),
+        has_unclear_speed: has_unclear_speed(tags),
         station_name: name.map_or_else(String::new, |name| {
             sanitize_name(&String::from_utf8_lossy(name))
         }),

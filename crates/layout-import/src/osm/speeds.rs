@@ -1,36 +1,61 @@
-//! Line speeds from the tags of ways and switches.
+//! Line speeds from the tags of ways and switches. Wherever the map is unclear, the lowest applies.
 
 use super::reader::Tags;
 use crate::network::{SpeedPair, round_line_speed};
 
 const KMH_PER_MPH: f64 = 1.609_344;
+const WAY_KEYS: [&str; 3] = ["maxspeed:forward", "maxspeed:backward", "maxspeed"];
+const SWITCH_KEYS: [&str; 2] = ["railway:maxspeed:diverging", "railway:maxspeed:straight"];
+/// The values that state that no fixed speed applies.
+const UNLIMITED_VALUES: [&str; 2] = ["none", "signals"];
 
 /// The speeds along a way and against it.
 pub(super) fn parse_way_speeds(tags: &Tags) -> SpeedPair {
-    ["maxspeed:forward", "maxspeed:backward"]
-        .map(|key| parse_speed(tags, key).or_else(|| parse_speed(tags, "maxspeed")))
+    let [forward, backward, both] = WAY_KEYS.map(|key| parse_speed(tags, key));
+    [forward.or(both), backward.or(both)]
 }
 
-/// The speeds over the left and the right branch of a turnout, if its tags say which one diverges.
+/// The speeds over the left and the right branch of a turnout. A diverging branch is no faster than
+/// the straight one. Unless the tags say which one diverges, both may.
 pub(super) fn parse_branch_speeds(tags: &Tags) -> SpeedPair {
-    let [diverging, straight] = ["railway:maxspeed:diverging", "railway:maxspeed:straight"]
-        .map(|key| parse_speed(tags, key));
+    let [diverging, straight] = SWITCH_KEYS.map(|key| parse_speed(tags, key));
     match tags.get(&b"railway:turnout_side"[..]).copied() {
-        Some(b"left") => [diverging, straight],
-        Some(b"right") => [straight, diverging],
-        _ => [None; 2],
+        Some(b"left") => [diverging.or(straight), straight],
+        Some(b"right") => [straight, diverging.or(straight)],
+        _ => [diverging.into_iter().chain(straight).min(); 2],
     }
 }
 
-/// Returns the lowest number of a list such as `80;50 mph`. Values such as `signals` have none.
+/// Whether a tag of a speed has a value that is neither a list of speeds nor a known word.
+pub(super) fn has_unclear_speed(tags: &Tags) -> bool {
+    let texts = (WAY_KEYS.iter().chain(&SWITCH_KEYS)).filter_map(|key| tags.get(key.as_bytes()));
+    texts.map(|text| String::from_utf8_lossy(text)).any(|text| {
+        text.split(';').map(str::trim).any(|value| {
+            let number = value
+                .trim_end_matches("mph")
+                .trim_end_matches("km/h")
+                .trim();
+            !UNLIMITED_VALUES.contains(&value) && !number.parse().is_ok_and(|it: f64| it >= 1.0)
+        })
+    })
+}
+
+/// Returns the lowest number in a value such as `80;50 mph` or `15 mph/40 mph`, and at least 1 km/h.
 fn parse_speed(tags: &Tags, key: &str) -> Option<u16> {
-    let text = std::str::from_utf8(tags.get(key.as_bytes())?).ok()?;
-    let speeds_kmh = text.split(';').map(str::trim).filter_map(|value| {
-        let (number, scale) = match value.strip_suffix("mph") {
-            Some(number) => (number, KMH_PER_MPH),
-            None => (value.trim_end_matches("km/h"), 1.0),
+    let text = String::from_utf8_lossy(tags.get(key.as_bytes())?);
+    let is_numeric = |character: char| character.is_ascii_digit() || character == '.';
+    let (mut remainder, mut speeds_kmh) = (&*text, Vec::new());
+    while let Some(start) = remainder.find(|character: char| character.is_ascii_digit()) {
+        let number = &remainder[start..];
+        remainder = number.trim_start_matches(is_numeric);
+        let scale = match remainder.trim_start().starts_with("mph") {
+            true => KMH_PER_MPH,
+            false => 1.0,
         };
-        round_line_speed(number.trim().parse::<f64>().ok()? * scale)
-    });
-    speeds_kmh.min()
+        let number: f64 = number[..number.len() - remainder.len()]
+            .parse()
+            .unwrap_or(0.0);
+        speeds_kmh.push(round_line_speed(number * scale).unwrap_or(1));
+    }
+    speeds_kmh.into_iter().min()
 }

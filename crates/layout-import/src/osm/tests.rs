@@ -18,10 +18,12 @@ fn import_map(nodes: &[(f64, f64, NodeKind)], ways: &[&[i64]]) -> Import {
         kind,
         station_name: String::new(),
         branch_speeds_kmh: [None; 2],
+        has_unclear_speed: false,
     };
     let map = Map {
         ways: (0..).zip(ways.iter().map(|way| way.to_vec())).collect(),
         way_speeds_kmh: Default::default(),
+        unclear_speed_ways: Vec::new(),
         nodes: (0..).zip(nodes.iter().map(create_node)).collect(),
     };
     derive_layout(

@@ -106,6 +106,11 @@ pub(super) fn build_network(
     }
     let description = "junctions with turns that the map does not determine, which were omitted";
     add_warning(&mut network.warnings, description, &incomplete_junctions);
+    let nodes = (graph.edges.keys()).filter(|node| map.nodes[node].has_unclear_speed);
+    let ways = (map.unclear_speed_ways.iter()).map(|way| format!("way/{way}"));
+    let names = Vec::from_iter(ways.chain(nodes.map(|node| format!("node/{node}"))));
+    let description = "speeds with an unknown value, of which only the lowest number was taken";
+    add_warning(&mut network.warnings, description, &names);
     Ok(network)
 }
 
@@ -117,8 +122,13 @@ fn list_positions(
     tracks: &[Track],
 ) -> Vec<Position> {
     let connections = pairs.iter().map(|&[from, to]| (ports[from], ports[to]));
+    // Without a left and a right branch, the map does not say which speed applies to which link.
+    let lowest_kmh = junction.branch_speeds_kmh.into_iter().flatten().min();
     if !junction.is_movable(pairs) {
-        return vec![Position::new_fixed(connections.collect())];
+        return vec![Position {
+            speed_kmh: lowest_kmh,
+            ..Position::new_fixed(connections.collect())
+        }];
     }
     let left_index = junction.find_left_pair(pairs);
     let [left_kmh, right_kmh] = junction.branch_speeds_kmh;
@@ -128,7 +138,7 @@ fn list_positions(
             Some(_) => ("right".into(), right_kmh),
             None => (
                 [from, to].map(|port| &*tracks[port / 2].name).join("-"),
-                None,
+                lowest_kmh,
             ),
         };
         Position {

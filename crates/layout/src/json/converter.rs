@@ -73,6 +73,9 @@ impl Converter {
                 }
                 error
             })?;
+        if f64::from(length_m) > record.length_m {
+            (self.builder.layout.raised_length).get_or_insert((block, record.length_m));
+        }
         if record.platform {
             self.builder.mark_platform(block);
         }
