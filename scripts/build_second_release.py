@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Builds this source with second-release.patch, for scenarios with the fault kind `upgrade`.
 
-The programs go to target/PROFILE/second-release. Dependencies are shared with the first build.
+With --previous, it builds the previous release from the history instead. The programs go to
+target/PROFILE/second-release or previous-release. Dependencies are shared with the first build.
 """
 
 import argparse
@@ -11,9 +12,11 @@ import re
 import shutil
 import subprocess
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
+PREVIOUS_RELEASE_COMMIT = "17b849f0e4105f6156670b5560d7c12fe2880665"  # 0.4.0
 PROGRAMS = ["vumara", "vumara-harness"]
 # An example gives the dependencies the features of the tests' build. Only ticks need speed.
 TEST_OPTIONS = [
@@ -34,6 +37,12 @@ def write_patched_source(directory: Path) -> None:
     subprocess.run([*command, "--no-backup-if-mismatch"], cwd=directory, check=True)
 
 
+def write_previous_source(directory: Path) -> None:
+    command = ["git", "archive", PREVIOUS_RELEASE_COMMIT, "crates", "Cargo.toml", "Cargo.lock"]
+    archive = subprocess.run(command, cwd=REPOSITORY, check=True, stdout=subprocess.PIPE).stdout
+    subprocess.run(["tar", "--extract"], cwd=directory, check=True, input=archive)
+
+
 def synchronize_files(source: Path, destination: Path) -> None:
     """Leaves equal files untouched, so that Cargo does not compile them again."""
     names = {path.relative_to(source) for path in source.rglob("*") if path.is_file()}
@@ -47,22 +56,24 @@ def synchronize_files(source: Path, destination: Path) -> None:
             path.write_bytes(content)
 
 
-def build_second_release(is_release: bool) -> Path:
+def build_second_release(
+    is_release: bool, directory_name: str, write_source: Callable[[Path], None]
+) -> Path:
     """Returns the directory of the programs."""
     target = Path(os.environ.get("CARGO_TARGET_DIR", REPOSITORY / "target")).resolve()
-    profile, work_directory = "release" if is_release else "debug", target / "second-release"
-    source, output_directory = work_directory / "source", target / profile / "second-release"
+    profile, work_directory = "release" if is_release else "debug", target / directory_name
+    source, output_directory = work_directory / "source", target / profile / directory_name
     source.mkdir(parents=True, exist_ok=True)
     output_directory.mkdir(parents=True, exist_ok=True)
     with (work_directory / "lock").open("w") as lock, tempfile.TemporaryDirectory() as patched:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        write_patched_source(Path(patched))
+        write_source(Path(patched))
         synchronize_files(Path(patched), source)
         directories = {
             "CARGO_TARGET_DIR": str(work_directory),
             "CARGO_BUILD_BUILD_DIR": str(target),
         }
-        command = ["cargo", "build", "--offline", *(["--release"] if is_release else TEST_OPTIONS)]
+        command = ["cargo", "build", *(["--release"] if is_release else TEST_OPTIONS)]
         subprocess.run(command, cwd=source, env=os.environ | directories, check=True)
         for name in PROGRAMS:
             if not (link := output_directory / name).is_symlink():
@@ -73,4 +84,9 @@ def build_second_release(is_release: bool) -> Path:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--release", action="store_true", help="use Cargo's release profile")
-    print(build_second_release(parser.parse_args().release))
+    parser.add_argument("--previous", action="store_true", help="build the previous release")
+    arguments = parser.parse_args()
+    if arguments.previous:
+        print(build_second_release(arguments.release, "previous-release", write_previous_source))
+    else:
+        print(build_second_release(arguments.release, "second-release", write_patched_source))
