@@ -11,7 +11,8 @@ Beyond the limits of any history:
 - It checks the grants of an unanswered request only for exclusion.
 - Of the replies to dispatchers it checks which restrictions and passages exist, and the second
   dispatcher. It does not check other refusals, expiry, the confirmation window, layouts,
-  `is_in_force`, `ShowTrainDetails` beyond its serial, or that a permit is used up.
+  `is_in_force`, a train's details beyond its serial, or that a permit is used up.
+- It does not check that a block which is given back unused keeps its passage.
 - It sees what a controller reports and is told, but not when a switch moves. A limit of 20 km/h
   counts as explained in any block that has had a clamp.
 - It does not check whether a ticket that a reply names was due and older.

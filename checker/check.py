@@ -78,7 +78,7 @@ def check_order(
             checker.check_operations(own_operations)
     holdings.check_exclusion()
     holdings.check_passages()
-    holdings.check_recalls()
+    holdings.check_recalls(detections)
     holdings.check_obstacles(detections)
     for operation in operations:
         if operation.kind != Kind.COMMAND and operation.device in header.controller_blocks:

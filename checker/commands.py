@@ -225,6 +225,7 @@ class CommandEffects:
     def is_permit_possible(self, train: int, block: int, position: int) -> bool:
         """Returns whether `block`, which `train` does not hold, may be in its permit."""
         withdrawals = self.find_effective_commands("WithdrawOnSight", train)
+        withdrawals += self.find_effective_commands("WithdrawPermit", train)
         absences = [withdrawal.operation.earliest for withdrawal in withdrawals if withdrawal.reply]
         return any(
             block in permit.command[2]

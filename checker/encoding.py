@@ -112,8 +112,9 @@ IDS, TEXT, OPTIONAL_ID = decode_identifiers, decode_text, define_option(U32)
 CLEAR, OCCUPIED, UNKNOWN = range(3)
 
 REQUEST = define_variants(
-    Register=[IDS], Move=[IDS, U64], Enter=[IDS, U64], Claim=[IDS, U64], Wait=[IDS, U64]
-)
+    Register=[IDS], Move=[IDS, U64], Enter=[IDS, U64], Claim=[IDS, U64], Wait=[IDS, U64],
+    Release=[IDS, IDS], Deregister=[],
+)  # fmt: skip
 OBSTACLE = define_variants(Held=[U32], Closed=[U32], Occupied=[], Unknown=[], AwaitingClear=[])
 AUTHORITY_END = define_variants(
     PathEnd=[], Unmarked=[], Obstructed=[U32, OBSTACLE], Ready=[], Due=[U32, OBSTACLE],
@@ -152,7 +153,7 @@ COMMAND: Decoder = define_variants(
     ListPassages=[U32], ListProposals=[U32], WithSerial=[SERIAL, decode_wrapped_command],
     ListRestrictionDetails=[U32], ShowTrainDetails=[U32], Yield=[U32, U32, OPTIONAL_ID],
     WithdrawYield=[U32], MoveSwitch=[U32, U16, U16], ClampSwitch=[U32, U16, define_option(U16)],
-    ShowSwitches=[U32],
+    ShowSwitches=[U32], WithdrawPermit=[U32], WithdrawPassages=[U32], ShowTrainHolding=[U32],
 )  # fmt: skip
 COMMAND_REFUSAL = define_variants(
     UnknownTrain=[], UnknownDevice=[], EmptyBlockList=[], TooManyBlocks=[], UnsortedBlocks=[],
@@ -169,6 +170,7 @@ RESTRICTION_KIND = define_variants(
 SUMMARY = define_structure(U32, U32, RESTRICTION_KIND, U16, BOOL)
 TRAIN_RECORD = define_structure(define_variants(Active=[], Removing=[U64], Removed=[]), IDS, IDS)
 YIELD_ORDER = define_structure(U32, U32, OPTIONAL_ID)
+TRAIN_DETAILS = [TRAIN_RECORD, U64, define_option(SERIAL), define_option(YIELD_ORDER), IDS, U32]
 COMMAND_REPLY = define_variants(
     Refused=[COMMAND_REFUSAL], AwaitingConfirmation=[U64], Applied=[], Imposed=[SUMMARY],
     KeysRevoked=[DEVICE], Restrictions=[define_list(SUMMARY), OPTIONAL_ID],
@@ -180,15 +182,18 @@ COMMAND_REPLY = define_variants(
     Proposals=[define_list(define_structure(U32, COMMAND, U64)), OPTIONAL_ID],
     PartlyImposed=[SUMMARY, IDS],
     RestrictionDetails=[define_list(define_structure(SUMMARY, SERIAL, TEXT)), OPTIONAL_ID],
-    TrainDetails=[TRAIN_RECORD, U64, define_option(SERIAL), define_option(YIELD_ORDER), IDS, U32],
-    Switches=[SWITCH_RECORD, BOOL],
+    TrainDetails=TRAIN_DETAILS, Switches=[SWITCH_RECORD, BOOL], TrainHolding=[*TRAIN_DETAILS, BOOL],
 )  # fmt: skip
 
 
 # A train often repeats its request, and gets the same reply.
 @lru_cache(maxsize=16)
 def decode_request(data: bytes) -> Variant:
-    return decode_message(REQUEST, data)
+    """Returns (name, path, marks), but `Register` has no marks, and `Release` adds `unused`."""
+    request = decode_message(REQUEST, data)
+    if request[0] == "Release":
+        return ("Release", request[1], 0, request[2])
+    return ("Deregister", (), 0) if request[0] == "Deregister" else request
 
 
 @lru_cache(maxsize=16)

@@ -55,14 +55,21 @@ class Holdings:
         self.tickets = Tickets(order, steps, effects)
         # A move, a block that it certainly added, and the lowest rank that the block can have had.
         self.grants: list[tuple[Operation, int, int]] = []
-        # A move, a block after the first that it retained, and whether it was recalled.
-        self.retentions: list[tuple[Operation, int, bool]] = []
+        # A move, and the block that it recalled.
+        self.recalls: list[tuple[Operation, int]] = []
+        # A move, a block that it retained without a recall, and the blocks that must not be clear
+        # if a yield order names it, or None if the train has not run into it.
+        self.retentions: list[tuple[Operation, int, list[int] | None]] = []
 
-    def add_open(self, opening: Operation, path: Path, completions: list[Operation]) -> None:
+    def add_open(
+        self, opening: Operation, path: Path, certain_path: Path, completions: list[Operation]
+    ) -> None:
+        """`opening` may withhold the segments of `path`, and does withhold `certain_path`."""
         if path:
-            self.add_withholding(
-                bound_withholding(self.order, self.steps, opening, path, completions)
-            )
+            withholding = bound_withholding(self.order, self.steps, opening, path, completions)
+            uncertain_path = tuple(each for each in path if each not in certain_path)
+            self.add_withholding(withholding._replace(path=certain_path))
+            self.add_withholding(withholding._replace(path=uncertain_path, certain=range(0)))
 
     def add_lost_open(self, request: Operation, path: Path, start: int) -> None:
         """The train of `request` may have held `path` at an open between `start` and `request`."""
@@ -82,15 +89,24 @@ class Holdings:
         for arguments in self.passages.deferred_blocks:
             self.passages.check_held_block(*arguments)
 
-    def check_recalls(self) -> None:
+    def check_recalls(self, detections: DetectionClaims) -> None:
         """Follows the checks of all trains."""
         self.yield_orders.add_orders(self.passages.deregistrations)
-        for operation, block, is_recalled in self.retentions:
+        for operation, block, entered_blocks in self.retentions:
             train = self.effects.header.get_index(operation.device)
             orders = self.yield_orders.find_orders(train, block, operation.earliest)
-            if not is_recalled:
-                check_lowest_value(orders, None, "recall", operation, self.report)
-            elif not orders:
+            # A move that ends an order is itself the end of the certain range.
+            if not any(it.certain.start <= operation.earliest <= it.certain.stop for it in orders):
+                continue
+            if entered_blocks is None:
+                message = f"it ignores the yield order for block={block}"
+                self.report.add_violation("durability", f"{operation.describe()}: {message}")
+            for each in entered_blocks or ():
+                at_batch_time = operation._replace(reference_height=0)
+                detections.add_claim(at_batch_time, each, 1 << OCCUPIED | 1 << UNKNOWN)
+        for operation, block in self.recalls:
+            train = self.effects.header.get_index(operation.device)
+            if not self.yield_orders.find_orders(train, block, operation.earliest):
                 message = f"no yield order explains the recall of block={block}"
                 self.report.add_violation("justification", f"{operation.describe()}: {message}")
 

@@ -41,6 +41,8 @@ class Passages:
         self.permits: dict[tuple[int, int], list[Lifetime]] = defaultdict(list)
         # By train: the deregistrations that were accepted or are unanswered.
         self.deregistrations: dict[int, list[Operation]] = defaultdict(list)
+        # By train and block: the requests that may have given it back unused.
+        self.unused_releases: dict[tuple[int, int], list[Operation]] = defaultdict(list)
         # Arguments for `check_held_block`, where the train may have a permit or a passage.
         self.deferred_blocks: list[tuple[Operation, int, Variant]] = []
 
@@ -79,10 +81,13 @@ class Passages:
         origin_name, train = origin.command[:2]
         speed_kmh = origin.command[3] if origin_name == "PermitPassage" else PERMIT_CEILING_KMH
         start, latest = origin.operation.earliest, origin.operation.latest
-        undoers, absences = [], []
-        for name in (origin_name, "WithdrawOnSight", "BeginRemoval"):
+        undoers, absences, withdrawal_positions = [], [], []
+        withdrawal = "WithdrawPassages" if origin_name == "PermitPassage" else "WithdrawPermit"
+        for name in (origin_name, withdrawal, "WithdrawOnSight", "BeginRemoval"):
             for other in self.effects.find_effective_commands(name, train):
                 position = other.operation.earliest
+                if other.reply:
+                    withdrawal_positions.append(position)
                 is_overwritten = name == origin_name and block in other.command[2]
                 is_held = any(each.start < position < each.end for each in certain)
                 if other is origin or (is_held and not is_overwritten):
@@ -103,7 +108,17 @@ class Passages:
                 since = max(start, holding.start)
                 held_until = (each.end for each in certain if each.start <= since < each.end)
                 ends.append(next(held_until, since))
-            if any(max(latest, holding.start) < each.end <= holding.end for each in certain):
+            released = [it for it in certain if max(latest, holding.start) < it.end <= holding.end]
+            may_be_unused = any(
+                each.earliest <= holding.end and each.latest >= holding.start
+                for each in self.unused_releases.get((train, block), ())
+            )
+            is_withdrawn = any(
+                each.start < position < each.end
+                for each in released
+                for position in withdrawal_positions
+            )
+            if released and (is_withdrawn or not may_be_unused):
                 absences.append(holding.end)
         lifetime = build_lifetime(origin, speed_kmh, undoers, absences)
         return shorten_lifetime(lifetime, min(ends), INFINITY)

@@ -5,7 +5,7 @@ from .model import Header
 
 MAX_PATH_LENGTH = 64
 QUEUEING_REQUESTS = ("Claim", "Wait")
-BORDER_REQUESTS = ("Enter", *QUEUEING_REQUESTS)
+BORDER_REQUESTS = ("Enter", *QUEUEING_REQUESTS, "Release", "Deregister")
 Path = tuple[int, ...]
 
 

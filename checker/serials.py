@@ -17,6 +17,8 @@ from .order import Order
 from .steps import StepBounds
 
 BUCKET_COUNT = 65_536
+# A longer wait counts even if the identifier is not reused.
+MAX_IGNORED_WAIT_S = 2
 # A command of this real age is within the last 64 steps, so it is not dated at 0.
 MAX_DATED_AGE_US = 60_000_000
 # Whether the object is a removal, and its train or identifier.
@@ -68,7 +70,7 @@ class SerialChecker:
                 case _, ("RestrictionDetails", entries, _):
                     for summary, serial, _ in entries:
                         self.check_shown_serial(each, (False, summary[0]), serial)
-                case _, ("TrainDetails", _, _, serial, *_) if serial:
+                case _, ("TrainDetails" | "TrainHolding", _, _, serial, *_) if serial:
                     self.check_shown_serial(each, (True, target), serial)
             if each.may_have_effect and name in ("Impose", "BeginRemoval"):
                 self.add_creation(each, key)
@@ -115,12 +117,13 @@ class SerialChecker:
         heights = range(origin.earliest >> RANK_BITS, operation.earliest >> RANK_BITS)
         wait_us = operation.value * 1_000_000
         is_called_earlier = operation.decided_by_us - wait_us < origin.sent_from_us
+        is_stalled = operation.value > MAX_IGNORED_WAIT_S
         if operation.reference_height not in heights or (
-            creation.is_certainly_reused and is_called_earlier
+            (creation.is_certainly_reused or is_stalled) and is_called_earlier
         ):
             return True
         height = origin.latest >> RANK_BITS
-        if creation.may_be_reused and operation.value:
+        if is_stalled or (creation.may_be_reused and operation.value):
             min_height = self.steps.find_height_after(height, operation.value + 3)
         else:
             min_height = int(self.steps.find_last_simultaneous_heights(np.array(height)))

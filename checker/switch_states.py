@@ -68,15 +68,17 @@ def is_proven(
 
 
 def take_segment(
-    state: SwitchState, needed: Positions, operation: Operation
+    state: SwitchState, needed: Positions, operation: Operation, fresh_height: int
 ) -> Iterator[SwitchState]:
-    """Applies rule 32 to an extension."""
+    """Applies rule 32 to an extension, for which an observation of `fresh_height` is fresh."""
     free, observation = state.list_free_positions(needed), state.observation
     if state.command:
         is_redundant = may_be_redundant = state.command.positions == free
     else:
-        may_be_redundant = bool(observation and shows_positions(observation.detections, free))
-        is_redundant = may_be_redundant and not state.may_lack_observation(operation)
+        is_shown = observation and shows_positions(observation.detections, free)
+        height = observation.reference_height if observation and is_shown else -1
+        may_be_redundant = height >= operation.reference_height
+        is_redundant = height >= fresh_height and not state.may_lack_observation(operation)
     if may_be_redundant:
         yield state
     if not is_redundant:
@@ -84,13 +86,14 @@ def take_segment(
 
 
 def clear_positions(state: SwitchState) -> Iterator[SwitchState]:
-    """Applies rule 32 to a registration or a release."""
+    """Applies rule 32 to a registration, a release or a closure."""
     yield state._replace(command=state.command and state.command._replace(positions=()))
 
 
 def move_switch(state: SwitchState, switch: int, position: int) -> Iterator[SwitchState]:
     if switch not in dict(state.clamps):
-        yield state._replace(command=PendingCommand(((switch, position),)))
+        positions = dict(state.command.positions if state.command else ()) | {switch: position}
+        yield state._replace(command=PendingCommand(tuple(sorted(positions.items()))))
 
 
 def clamp_switch(state: SwitchState, switch: int, position: int | None) -> Iterator[SwitchState]:

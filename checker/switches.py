@@ -110,7 +110,10 @@ class SwitchChecker:
                 event = Event(operation, clear_positions, is_certain)
                 if block in segments and not is_registration:
                     needed = header.switch_positions.get(segments[block], ())
-                    transition = partial(take_segment, needed=needed, operation=operation)
+                    height = self.find_last_simultaneous_height(operation.reference_height)
+                    transition = partial(
+                        take_segment, needed=needed, operation=operation, fresh_height=height
+                    )
                     event = event._replace(transition=transition)
                 self.events[block].append(event)
 
@@ -169,6 +172,32 @@ class SwitchChecker:
                 lambda it: it.list_free_positions(needed) == needed,
             )
 
+    def add_old_proof(self, operation: Operation, segment: int) -> None:
+        """Adds that `segment` is proven at the batch's time (rule 33)."""
+        self.add_claim(
+            operation,
+            self.header.segment_blocks[segment],
+            "rules",
+            f"has {segment=} with an unconfirmed stop",
+            lambda state: True in self.list_proofs(state, segment, operation, True),
+        )
+
+    def is_held(self, block: int, operation: Operation) -> bool | None:
+        """Returns whether a train holds `block` throughout `operation`, or None if uncertain."""
+        start, end = operation.earliest, operation.latest
+        if any(it.start < start and end < it.end for it in self.holdings.certain.get(block, ())):
+            return True
+        possible = self.holdings.possible.get(block, ())
+        return None if any(it.start <= end and start <= it.end for it in possible) else False
+
+    def add_closures(self, block: int) -> None:
+        """Adds the impositions that may have cancelled a move (rule 32)."""
+        for each in self.holdings.effects.closures.get(block, ()):
+            operation = each.origin.operation
+            if not (is_held := self.is_held(block, operation)):
+                is_certain = is_held is False and operation.decision is not None
+                self.events[block].append(Event(operation, clear_positions, is_certain))
+
     def add_clamp_claim(self, operation: Operation, segment: int, has_conflict: bool) -> None:
         needed = self.header.switch_positions.get(segment, ())
         self.add_claim(
@@ -211,6 +240,13 @@ class SwitchChecker:
             until_us = int(dated_us) + self.min_expiry_us
             observation = Observation(detections, reference_height, until_us, operation.sent_by_us)
 
+        closures = self.holdings.effects.closures.get(block, ())
+        is_held = self.is_held(block, operation) if closures else None
+        may_cancel = not is_held and any(
+            it.possible.start <= operation.latest and operation.earliest < it.possible.stop
+            for it in closures
+        )
+
         def store_report(state: SwitchState) -> Iterator[SwitchState]:
             if not is_valid:
                 yield state._replace(observation=None)
@@ -220,6 +256,10 @@ class SwitchChecker:
             clamps = tuple(it for it in state.clamps if not contradicts_clamp(detections, it))
             for command in self.list_remaining_commands(block, state.command, executed_serial):
                 yield from (SwitchState(each, command, clamps) for each in results)
+                # Step 5 of rule 31 also depends on the block's detection.
+                if command and may_cancel:
+                    cancelled = command._replace(positions=())
+                    yield from (SwitchState(each, cancelled, clamps) for each in results)
 
         claim = None
         if operation.decision is not None:
@@ -369,10 +409,17 @@ class SwitchChecker:
             if not is_clamped:
                 self.check_holder(operation, block, refusal)
         if sent.may_have_effect and fields:
-            apply = move_switch if name == "MoveSwitch" else clamp_switch
-            self.events[block].append(
-                Event(operation, lambda it: apply(it, *fields), reply is not None)
-            )
+
+            def apply_command(state: SwitchState) -> Iterator[SwitchState]:
+                for result in (move_switch if name == "MoveSwitch" else clamp_switch)(
+                    state, *fields
+                ):
+                    yield result
+                    # An unrecorded closure may cancel the move.
+                    if name == "MoveSwitch" and self.header.has_operators:
+                        yield from clear_positions(result)
+
+            self.events[block].append(Event(operation, apply_command, reply is not None))
 
     def check_holder(self, operation: Operation, block: int, refusal: Variant | None) -> None:
         """Runs check 5 of rule 34."""
@@ -435,6 +482,7 @@ class SwitchChecker:
             for each in self.header.recoveries
         ]
         for block, events in self.events.items():
+            self.add_closures(block)
             for states in follow_events(block, events + recoveries, self.report):
                 serials = (it.command.serial for it in states if it.command and it.command.serial)
                 self.shown_serials[block] = max([self.shown_serials[block], *serials])

@@ -1,14 +1,22 @@
 """Follows one train through its requests, and checks each reply against its earlier ones."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from itertools import product
 
 from .commands import CommandEffects, check_lowest_value
-from .encoding import CLEAR, UNKNOWN, DecodeError, Variant, decode_request, decode_train_reply
+from .encoding import (
+    CLEAR,
+    OCCUPIED,
+    UNKNOWN,
+    DecodeError,
+    Variant,
+    decode_request,
+    decode_train_reply,
+)
 from .freshness import UNCONFIRMED, DetectionClaims
 from .holdings import Holdings, ObstacleClaim
 from .model import INFINITY, RANK_BITS, Holding, Kind, Operation, Promise, Report
-from .paths import QUEUEING_REQUESTS, Path, judge_request, list_results, starts_at_border
+from .paths import QUEUEING_REQUESTS, Path, judge_request, list_results
 from .switches import SwitchChecker
 from .tickets import Ticket
 
@@ -16,9 +24,15 @@ from .tickets import Ticket
 BLOCK_REFUSALS = {"BlockHeld": "Held", "BlockClosed": "Closed", "BlockNotOccupied": "NotOccupied"}
 PATH_END = ("Accepted", ("PathEnd",))
 TRAILER_FLAG = 1
+CONTINUATION_FLAG = 1
 RECALL = ("Held", 2**32 - 1)
 # The obstacles that the ends of a `Claim` or `Wait` can name.
 OBSTACLES_BY_END = {"Due": ("Held", "Occupied", "Unknown", "AwaitingClear"), "Queued": ("Held",)}
+
+
+def shows_train(held_block: Variant) -> bool:
+    """Returns whether the block is occupied, and not by vehicles that a passage approaches."""
+    return bool(held_block[1] == OCCUPIED and not held_block[4])
 
 
 class TrainChecker:
@@ -51,6 +65,10 @@ class TrainChecker:
         self.removed_from = INFINITY
         # The paths that the train may have, given its unanswered requests.
         self.candidates: set[Path] = {()}
+        # The segments that the last reply did not stop, unless an unanswered request has followed.
+        self.permitted_segments: set[int] = set()
+        # Whether the last open may have continued the session before it.
+        self.may_be_continued = False
         # By block, the position since which the train holds it.
         self.certain: dict[int, int] = {}
         self.possible: dict[int, int] = {}
@@ -75,6 +93,8 @@ class TrainChecker:
         """A request of a new session implies an open whose answer was lost."""
         if operation.kind == Kind.OPEN:
             if operation.decision is not None:
+                is_current = divmod(operation.reference_height, 2**32) >= self.session
+                self.may_be_continued = operation.value == CONTINUATION_FLAG and is_current
                 self.session = (operation.generation, operation.session + 1)
         elif self.session != (operation.generation, operation.session):
             self.session = (operation.generation, operation.session)
@@ -105,25 +125,33 @@ class TrainChecker:
 
     def record_move(self, operation: Operation, request: Variant, end: Variant = ()) -> None:
         """Records what `request` ends if it is an accepted move, whose AuthorityEnd is `end`."""
-        block = self.header.segment_blocks.get(request[1][0]) if request[1] else None
-        if request[0] == "Register" or (request[1] and block is None) or end[1:] == (block, RECALL):
+        name, path = request[:2]
+        blocks = [self.header.segment_blocks.get(segment) for segment in path]
+        if name == "Register" or None in blocks:
             return
-        if request[0] != "Move":
-            # A border request needs neither a registration nor its first block.
-            results = {
-                block in self.collect_blocks(held) if request[1] else bool(held)
-                for held in self.candidates
-            }
-            if results == {False}:
-                return
-            if results != {True}:
-                operation = operation._replace(decision=None)
-        if block is None:
-            self.holdings.passages.deregistrations[self.train].append(operation)
-        else:
-            self.holdings.yield_orders.record_arrival(operation, self.train, block)
+        for segment in request[3] if name == "Release" else ():
+            block = self.header.segment_blocks.get(segment, -1)
+            self.holdings.passages.unused_releases[self.train, block].append(operation)
+
+        def qualify_operation(results: set[bool]) -> list[Operation]:
+            """`results` say for each candidate path whether the effect occurs."""
+            if results == {True}:
+                return [operation]
+            return [operation._replace(decision=None)] * (True in results)
+
+        if not path and name != "Release":
+            is_explicit = name in ("Move", "Deregister")
+            results = {is_explicit or bool(held) for held in self.candidates}
+            self.holdings.passages.deregistrations[self.train] += qualify_operation(results)
+        arrivals = self.holdings.yield_orders.arrivals
+        for named in blocks:
+            if (self.train, named) in arrivals and end[1:] != (named, RECALL):
+                assert named is not None
+                results = {named in self.collect_blocks(held) for held in self.candidates}
+                arrivals[self.train, named] += qualify_operation(results)
 
     def add_unanswered_request(self, operation: Operation, request: Variant) -> None:
+        self.permitted_segments = set()
         self.record_move(operation, request)
         segment_blocks = self.header.segment_blocks
         blocks = [segment_blocks[each] for each in request[1] if each in segment_blocks]
@@ -160,7 +188,7 @@ class TrainChecker:
         elif is_removed:
             self.add_violation("rules", operation, "the request of a removed train was accepted")
         else:
-            self.check_acceptance(operation, outcome, path)
+            self.check_acceptance(operation, outcome, path, authority)
             self.check_permission_lapses(operation)
             is_registration = decode_request(operation.payload)[0] == "Register"
             self.switches.record_paths(operation, self.candidates, path, is_registration)
@@ -172,8 +200,10 @@ class TrainChecker:
         self.last_position = position = operation.earliest
         self.candidates = {path}
         self.holdings.yield_orders.record_path(operation, self.train, blocks)
+        permitted_segments = {each[0] for each in authority if not each[3]}
         if operation.kind == Kind.OPEN:
-            self.holdings.add_open(operation, path, self.completions)
+            self.add_open(operation, path, permitted_segments | self.permitted_segments)
+        self.permitted_segments = permitted_segments
         if self.removed_from < INFINITY:
             self.release_blocks(self.certain, set(), position)
             self.removed_from = INFINITY
@@ -181,6 +211,17 @@ class TrainChecker:
             if starts.keys() != blocks:
                 self.release_blocks(starts, blocks, position)
                 starts.update(dict.fromkeys(blocks - starts.keys(), position))
+
+    def add_open(self, operation: Operation, path: Path, permitted_segments: set[int]) -> None:
+        """Rule 23 exempts a continuation, and a block that still awaits its command."""
+        header, height = self.header, operation.earliest >> RANK_BITS
+        certain_path = tuple(
+            each
+            for each in (() if self.may_be_continued else path)
+            if each in permitted_segments
+            or not header.is_controlled(header.segment_blocks[each], height)
+        )
+        self.holdings.add_open(operation, path, certain_path, self.completions)
 
     def check_permission_lapses(self, renewal: Operation) -> None:
         """Checks in real time that no removal completes while `renewal` lets the train move."""
@@ -207,7 +248,11 @@ class TrainChecker:
             is_controlled = self.header.is_controlled(block, position >> RANK_BITS)
             is_unconfirmed = bool(unconfirmed_mask >> index & 1)
             allowed = 1 << detection if detection <= UNKNOWN else 0
-            if is_unconfirmed:
+            stops = effects.stopped_blocks.get(block, ())
+            if is_unconfirmed and is_controlled and is_stopped and detection == OCCUPIED:
+                check_lowest_value(stops, None, "unconfirmed is_stopped", operation, report)
+                self.switches.add_old_proof(operation, segment)
+            elif is_unconfirmed:
                 allowed = (detection == UNKNOWN) << UNCONFIRMED
             # Rule 33 also shows a clear block as unconfirmed, which only a trailer states.
             has_trailer = operation.value == TRAILER_FLAG
@@ -223,7 +268,6 @@ class TrainChecker:
                 self.holdings.passages.deferred_blocks.append((operation, block, held_block))
             elif is_on_sight or speed_limit_kmh is not None or block in effects.speed_limits:
                 self.holdings.passages.check_held_block(operation, block, held_block)
-            stops = effects.stopped_blocks.get(block, ())
             if is_stopped or stops:
                 claimed = is_stopped or None
                 check_lowest_value(stops, claimed, "is_stopped", operation, report, is_controlled)
@@ -262,7 +306,9 @@ class TrainChecker:
         if outcome != expected:
             self.add_violation("justification", operation, f"outcome={outcome}, not {expected}")
 
-    def check_acceptance(self, operation: Operation, outcome: Variant, path: Path) -> None:
+    def check_acceptance(
+        self, operation: Operation, outcome: Variant, path: Path, authority: Sequence[Variant]
+    ) -> None:
         request = decode_request(operation.payload)
         self.record_move(operation, request, outcome[1])
         height = operation.earliest >> RANK_BITS
@@ -277,9 +323,10 @@ class TrainChecker:
         elif not fitting_counts:
             self.add_violation("rules", operation, f"path={path} is no marked prefix of {request}")
         elif request[0] != "Register" and outcome[1][::2] == ("Obstructed", RECALL):
-            self.check_recall(operation, request, outcome[1][1], path, fitting_counts)
+            self.check_recall(operation, outcome[1][1], authority, fitting_counts)
         elif request[0] != "Register":
             self.check_extension(operation, request, fitting_counts, outcome[1], len(path))
+            self.add_retentions(operation, authority[: max(fitting_counts)])
         elif outcome != PATH_END:
             self.add_violation("rules", operation, f"a registration has outcome={outcome}")
         else:
@@ -288,16 +335,27 @@ class TrainChecker:
                 self.holdings.claims.append(ObstacleClaim(operation, segment, ("Registered",)))
 
     def check_recall(
-        self, operation: Operation, request: Variant, block: int, path: Path, counts: list[int]
+        self, operation: Operation, block: int, authority: Sequence[Variant], counts: list[int]
     ) -> None:
         """`counts` are the numbers of segments that the train may have retained."""
         self.holdings.tickets.end_tickets(self.train, operation.earliest)
-        self.holdings.retentions.append((operation, block, True))
-        start = 0 if starts_at_border(self.header, request, operation.earliest >> RANK_BITS) else 1
-        if len(path) not in counts or block not in self.collect_blocks(path[start:]):
-            self.add_violation("rules", operation, f"path={path} does not fit a recall")
-        elif block == self.header.segment_blocks[path[0]]:
+        self.holdings.recalls.append((operation, block))
+        blocks = [self.header.segment_blocks[each[0]] for each in authority]
+        if len(blocks) not in counts or block not in blocks:
+            self.add_violation("rules", operation, f"{blocks=} do not fit a recall")
+        elif (index := blocks.index(block)) == 0:
             self.detections.add_claim(operation._replace(reference_height=0), block, 1 << CLEAR)
+        elif authority[index - 1][1] == OCCUPIED and shows_train(authority[index]):
+            self.add_violation("justification", operation, f"it has run into the recalled {block=}")
+
+    def add_retentions(self, operation: Operation, retained: Sequence[Variant]) -> None:
+        """Records what rule 26 needs if a yield order names a block that is not recalled."""
+        blocks = [self.header.segment_blocks[each[0]] for each in retained]
+        for index, block in enumerate(blocks):
+            if (self.train, block) in self.holdings.yield_orders.arrivals:
+                may_have_entered = index == 0 or any(map(shows_train, retained[index:]))
+                entered_blocks = blocks[max(index - 1, 0) : index + 1] if may_have_entered else None
+                self.holdings.retentions.append((operation, block, entered_blocks))
 
     def check_extension(
         self,
@@ -308,7 +366,7 @@ class TrainChecker:
         length: int,
     ) -> None:
         """Checks rule 7 or 29 for a reply that has `length` segments and the AuthorityEnd `end`."""
-        name, requested_path, marks = request
+        name, requested_path, marks = request[:3]
         blocks = [self.header.segment_blocks[segment] for segment in requested_path]
         marked_indexes = [index for index in range(length, len(blocks)) if marks >> index & 1]
         # The greatest count claims the least, so it is right if any candidate is.
@@ -353,9 +411,6 @@ class TrainChecker:
             unstopped_blocks = blocks[: min(retained_counts)] + blocks[retained_count:stop_index]
             stops = self.effects.list_stops(self.train, unstopped_blocks)
             check_lowest_value(stops, None, "stop", operation, self.report)
-        for block in blocks[1:retained_count]:
-            if (self.train, block) in self.holdings.yield_orders.arrivals:
-                self.holdings.retentions.append((operation, block, False))
 
         tickets, position = self.holdings.tickets, operation.earliest
         is_overtaken = end[0] == "Due" and obstacle[0] in ("Held", "Occupied")

@@ -17,16 +17,13 @@ class YieldOrders:
         ]
         # By train and block. The value is the holder that an obstacle names.
         self.lifetimes: dict[tuple[int, int], list[Lifetime]] = defaultdict(list)
-        # By yielding train and block: the moves that may have been accepted with it as their first.
+        # By yielding train and block: the moves that may have retained it without a recall.
         self.arrivals: dict[tuple[int, int], list[Operation]] = {}
         # By leader and then block: the inputs after which it may be in the leader's path.
         self.grants: dict[int, dict[int, list[Operation]]] = defaultdict(dict)
         for origin in self.origins:
             _, train, block, leader = origin.command
             self.arrivals[train, block], self.grants[leader][block] = [], []
-
-    def record_arrival(self, operation: Operation, train: int, block: int) -> None:
-        self.arrivals.get((train, block), []).append(operation)
 
     def record_path(self, operation: Operation, train: int, blocks: set[int]) -> None:
         for block in blocks.intersection(self.grants.get(train, ())):

@@ -10,6 +10,7 @@ from .builder import (
     AWAITING_CONFIRMATION,
     BLOCK_COUNT,
     CLEAR,
+    FIRST_DISPATCHER,
     OCCUPIED,
     PATH_END,
     HistoryBuilder,
@@ -122,6 +123,22 @@ def recall_after_withdrawal(history: HistoryBuilder, is_faulty: bool) -> None:
     history.request_move(0, [0, 1], RECALL if is_faulty else EXTENDED)
 
 
+def recall_train_inside_block(history: HistoryBuilder, is_faulty: bool) -> None:
+    history.request_move(0, [0, 1], EXTENDED)
+    history.send_command(YIELD, APPLIED)
+    history.report_state(1, OCCUPIED)
+    end = encode_obstruction(1, b"\x00\xff\xff\xff\xff") if is_faulty else PATH_END
+    history.request_move(0, [0, 1], encode_reply(end, REAR, encode_held_block(1, OCCUPIED)))
+
+
+def apply_stalled_lift(history: HistoryBuilder, is_faulty: bool) -> None:
+    history.impose_restriction(7, CLOSURE)
+    history.open_session(FIRST_DISPATCHER)
+    sent = history.send_input(FIRST_DISPATCHER, "command", 3, LIFT)
+    sent["reference_height"] = history.height
+    history.answer_input(sent, APPLIED if is_faulty else UNKNOWN_RESTRICTION)
+
+
 def reuse_identifier(history: HistoryBuilder) -> None:
     history.impose_restriction(7, CLOSURE)
     history.send_command(encode_lift(0), APPLIED)
@@ -164,6 +181,8 @@ CASES: list[tuple[str, Case]] = [
     ("durability", refuse_current_serial),
     ("durability", refuse_later_lift),
     ("durability", show_stale_serial),
+    ("justification", recall_train_inside_block),
+    ("rules", apply_stalled_lift),
 ]
 
 

@@ -7,6 +7,7 @@ import pytest
 
 from .builder import (
     APPLIED,
+    BLOCK_COUNT,
     CLEAR,
     OCCUPIED,
     PATH_END,
@@ -163,9 +164,34 @@ def show_occupied_block_on_sight_by_permit(history: HistoryBuilder, is_faulty: b
     history.request_move(0, [0, 1], encode_passing_reply(OCCUPIED, 40, is_faulty))
 
 
+def send_release(history: HistoryBuilder, path: list[int], unused: list[int], reply: bytes) -> None:
+    payload = b"\x05" + encode_list(path) + encode_list(unused)
+    history.answer_input(history.send_input(BLOCK_COUNT, "request", payload=payload), reply)
+
+
+def revive_withdrawn_passage(history: HistoryBuilder, is_faulty: bool) -> None:
+    permit_occupied_block(history)
+    history.request_move(0, [0, 1], encode_passing_reply())
+    history.send_command(bytes([28]) + encode_u32(0 if is_faulty else 1), APPLIED)
+    send_release(history, [0], [2], STANDING)
+    history.request_move(0, [0, 1], encode_passing_reply())
+
+
+def pass_after_deregistration(history: HistoryBuilder, is_faulty: bool) -> None:
+    permit_occupied_block(history)
+    send_release(history, [], [], encode_reply(PATH_END))
+    if is_faulty:
+        sent = history.send_input(BLOCK_COUNT, "request", payload=b"\x06")
+        history.answer_input(sent, encode_reply(PATH_END))
+    history.request_registration(0, 0, STANDING)
+    history.request_move(0, [0, 1], encode_passing_reply())
+
+
 CASES: list[tuple[str, Case]] = [
     ("rules", pass_with_one_dispatcher),
     ("freshness", pass_twice),
+    ("freshness", revive_withdrawn_passage),
+    ("freshness", pass_after_deregistration),
     ("freshness", pass_after_withdrawal),
     ("durability", lose_passage),
     ("durability", exceed_ceiling_after_withdrawal),

@@ -82,10 +82,12 @@ def request_switch_block(
     return history.request_move(0, [0, 1], encode_reply(PATH_END, FIRST, held))
 
 
-def request_late(history: HistoryBuilder, held: bytes, mask: int = 0, value: int = 1) -> None:
+def request_late(
+    history: HistoryBuilder, held: bytes, mask: int = 0, value: int = 1, state: int = CLEAR
+) -> None:
     """Sends a request for which the sensors' reports are fresh, and the controller's is not."""
     height = history.height
-    history.report_state(1, CLEAR)
+    history.report_state(1, state)
     sent = history.send_move(0, [0, 1])
     sent |= {"reference_height": height, "value": value}
     trailer = struct.pack("<Q", mask) if mask else b""
@@ -208,6 +210,14 @@ def report_clear(it: HistoryBuilder) -> None:
     it.report_state(1, CLEAR)
 
 
+def close_switch_block(it: HistoryBuilder) -> None:
+    it.impose_restriction(7, b"\x00" + encode_u32(1) + encode_u32(1))
+
+
+def request_inside(it: HistoryBuilder) -> None:
+    request_late(it, encode_held_block(1, OCCUPIED, is_stopped=True), mask=2, state=OCCUPIED)
+
+
 def lose_grant(it: HistoryBuilder) -> None:
     it.send_move(0, [0, 1])
     report_clear(it)
@@ -312,8 +322,25 @@ CASES: dict[str, tuple[Callable[[], HistoryBuilder], Script, Script, Script, str
         answer_report(RIGHT, DEFERRED), answer_report(RIGHT, encode_execute(6, 1)), "freshness",
     ),
     "withheld block": (
+        build_proven,
+        join_scripts(
+            lambda it: open_train(it, is_stopped=False), release_switch_block,
+            answer_report(WRONG, IDLE), report_clear, answer_move(True),
+        ),
+        answer_report(WRONG, DEFERRED), answer_report(WRONG, encode_execute(6)), "exclusion",
+    ),
+    "open before the command": (
         build_granted, open_train,
-        answer_report(WRONG, DEFERRED), answer_report(WRONG, encode_execute(5)), "exclusion",
+        answer_report(WRONG, encode_execute(5)), answer_report(WRONG, IDLE), "rules",
+    ),
+    "move before a closure": (
+        build_idle, join_scripts(confirm_command(encode_move()), close_switch_block),
+        answer_report(WRONG, encode_execute(5, None)), answer_report(WRONG, encode_execute(5)),
+        "rules",
+    ),
+    "old proof under the train": (
+        build_proven, do_nothing,
+        request_inside, join_scripts(answer_report(UNDETECTED, IDLE), request_inside), "rules",
     ),
     "trailed switch": (
         build_granted, do_nothing,

@@ -271,6 +271,24 @@ class ShowSwitches(Record):
     block: U32
 
 
+class WithdrawPermit(Record):
+    """Deletes a train's on-sight permit outside its path."""
+
+    train: U32
+
+
+class WithdrawPassages(Record):
+    """Deletes a train's passages outside its path."""
+
+    train: U32
+
+
+class ShowTrainHolding(Record):
+    """Queries what `ShowTrainDetails` does, and whether the train has confirmed its path."""
+
+    train: U32
+
+
 Command: TypeAlias = (
     Impose
     | Lift
@@ -299,6 +317,9 @@ Command: TypeAlias = (
     | MoveSwitch
     | ClampSwitch
     | ShowSwitches
+    | WithdrawPermit
+    | WithdrawPassages
+    | ShowTrainHolding
 )
 
 
@@ -727,6 +748,17 @@ class SwitchDetails(Record):
     controls_switches: bool
 
 
+class TrainHolding(Record):
+    """The reply to `ShowTrainHolding`.
+
+    `is_confirmed` is false from a recovery that may have lost answers until the train's next
+    accepted request. The train may then be outside its path.
+    """
+
+    details: FullTrainDetails
+    is_confirmed: bool
+
+
 CommandReply: TypeAlias = (
     Refused
     | AwaitingConfirmation
@@ -745,4 +777,5 @@ CommandReply: TypeAlias = (
     | RestrictionDetailsPage
     | FullTrainDetails
     | SwitchDetails
+    | TrainHolding
 )

@@ -54,8 +54,34 @@ class Wait(Record):
     marks: U64
 
 
+class Release(Record):
+    """An `Enter` without marks that never deregisters. `unused` segments keep their passages."""
+
+    path: tuple[U32, ...]
+    unused: tuple[U32, ...] = ()
+
+    @property
+    def marks(self) -> int:
+        """The marked indexes: none."""
+        return 0
+
+
+class Deregister(Record):
+    """Ends the train's journey, even if it holds nothing in this area."""
+
+    @property
+    def path(self) -> tuple[int, ...]:
+        """The segments that the request names: none."""
+        return ()
+
+    @property
+    def marks(self) -> int:
+        """The marked indexes: none."""
+        return 0
+
+
 BorderRequest: TypeAlias = Enter | Claim | Wait
-Request: TypeAlias = Register | Move | Enter | Claim | Wait
+Request: TypeAlias = Register | Move | Enter | Claim | Wait | Release | Deregister
 
 
 class Held(Record):

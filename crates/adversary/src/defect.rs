@@ -145,6 +145,10 @@ impl Authority for DefectiveAuthority {
         self.inner.open_session(train)
     }
 
+    fn continue_session(&self, train: TrainId) -> TrainReply {
+        self.inner.continue_session(train)
+    }
+
     fn apply_change(
         &mut self,
         next: &Configuration,

@@ -84,6 +84,7 @@ impl BitsetAuthority {
             Command::PermitOnSight { train, ref blocks } => {
                 self.check_permit(train, blocks)?;
                 confirm(self, &|authority| {
+                    authority.withdraw_permit(train);
                     let permit = authority.merge_permit(train, blocks);
                     let record = &mut authority.trains[train.0 as usize];
                     record.permit_mask = build_prefix(permit.len());
@@ -124,6 +125,16 @@ impl BitsetAuthority {
             Command::WithdrawOnSight { train } => {
                 self.get_train(train)?;
                 self.withdraw_on_sight(train);
+                Ok(CommandReply::Applied)
+            }
+            Command::WithdrawPermit { train } => {
+                self.get_train(train)?;
+                self.withdraw_permit(train);
+                Ok(CommandReply::Applied)
+            }
+            Command::WithdrawPassages { train } => {
+                self.get_train(train)?;
+                self.withdraw_passages(train);
                 Ok(CommandReply::Applied)
             }
             Command::BeginRemoval { train } => {
@@ -220,7 +231,7 @@ impl BitsetAuthority {
                 };
                 self.check_switch_move(block, position)?;
                 confirm(self, &|authority| {
-                    authority.issue_switch_command(block, vec![position]);
+                    authority.move_switch(block, position);
                     CommandReply::Applied
                 })
             }
@@ -247,6 +258,10 @@ impl BitsetAuthority {
             Command::ShowTrainDetails { train } => {
                 self.describe_train(train).map(CommandReply::TrainDetails)
             }
+            Command::ShowTrainHolding { train } => Ok(CommandReply::TrainHolding {
+                details: self.describe_train(train)?,
+                is_confirmed: !self.is_unconfirmed(train),
+            }),
             Command::ListRestrictionDetails { first_id } => {
                 Ok(self.list_restriction_details(first_id, judged_ms))
             }
@@ -320,6 +335,7 @@ impl BitsetAuthority {
             | Command::ShowRestriction { .. }
             | Command::ShowTrain { .. }
             | Command::ShowTrainDetails { .. }
+            | Command::ShowTrainHolding { .. }
             | Command::ShowSwitches { .. }
             | Command::ShowBlock { .. } => true,
             _ => false,
@@ -409,6 +425,11 @@ impl BitsetAuthority {
             Refusal::TooManyRestrictions,
         )?;
         let creation = self.issue_creation(Some(header.session), self.has_lifted_bucket(id.0));
+        if let Restriction::Closure { blocks } = &restriction {
+            blocks
+                .iter()
+                .for_each(|block| self.cancel_unheld_movement(*block));
+        }
         let record = RestrictionRecord {
             id,
             owner,
@@ -472,9 +493,14 @@ impl BitsetAuthority {
         )
     }
 
+    fn withdraw_permit(&mut self, train: TrainId) {
+        self.trains[train.0 as usize].permit_mask = self.compute_kept_permit_mask(train);
+        self.remove_restorable_blocks(train);
+    }
+
     /// Withdraws the permit and the passages of `train`.
     pub(crate) fn withdraw_on_sight(&mut self, train: TrainId) {
-        self.trains[train.0 as usize].permit_mask = self.compute_kept_permit_mask(train);
+        self.withdraw_permit(train);
         self.withdraw_passages(train);
     }
 

@@ -86,7 +86,8 @@ impl BitsetAuthority {
             (0, find_lowest(marks))
         };
         self.take_blocks(train, &blocks[..granted_count], get_rank);
-        self.command_granted_switches(segments, &blocks[..granted_count]);
+        self.add_restorable_blocks(train, &blocks[..granted_count]);
+        self.command_granted_switches(segments, &blocks[..granted_count], judged_ms);
         if granted_count > 0 || continued_number.is_none() || next_mark.is_none() {
             self.tickets.remove(train, &mut self.planes);
         }

@@ -1,8 +1,8 @@
 //! Grants and releases. A block's owner is the train that holds it, or else for which it is reserved.
 
-use crate::BitsetAuthority;
 use crate::mask::{build_mask, iter_bits};
 use crate::planes::Plane;
+use crate::{BitsetAuthority, PathBlocks};
 use vumara_authority::{BlockId, SegmentId, TrainId};
 
 impl BitsetAuthority {
@@ -20,13 +20,26 @@ impl BitsetAuthority {
     }
 
     /// Releases the blocks of `train` that are not `retained`. The caller then stores the path.
-    pub(crate) fn release_blocks(&mut self, train: TrainId, retained: &[BlockId]) {
-        let mut released = self.list_blocks(&self.trains[train.0 as usize].path);
+    pub(crate) fn release_blocks(
+        &mut self,
+        train: TrainId,
+        retained: &[BlockId],
+        unused: &[SegmentId],
+    ) {
+        let path = &self.trains[train.0 as usize].path;
+        let mut released = self.list_blocks(path);
         if released.len() == retained.len() {
             return;
         }
+        let released_mask = build_mask(&released, |block| !retained.contains(block));
+        let mut consumed = PathBlocks::new();
+        for index in iter_bits(released_mask) {
+            if !(self.restorable_blocks.remove(&released[index]) && unused.contains(&path[index])) {
+                consumed.push(released[index]);
+            }
+        }
         released.retain(|block| !retained.contains(block));
-        self.edit_passages(train, |passage| !released.contains(&passage.block));
+        self.edit_passages(train, |passage| !consumed.contains(&passage.block));
         self.cancel_switch_movements(&released);
         for &block in &released {
             self.store_release(block, self.time_ms);
@@ -37,7 +50,20 @@ impl BitsetAuthority {
         }
         let record = &mut self.trains[train.0 as usize];
         let permit_blocks = record.permit_blocks.as_deref().unwrap_or_default();
-        record.permit_mask &= build_mask(permit_blocks, |block| !released.contains(block));
+        record.permit_mask &= build_mask(permit_blocks, |block| !consumed.contains(block));
+    }
+
+    /// Rule 29, for the `blocks` that an extension of `train` takes.
+    pub(crate) fn add_restorable_blocks(&mut self, train: TrainId, blocks: &[BlockId]) {
+        let record = &self.trains[train.0 as usize];
+        let on_sight = record.gather_passages(blocks, |_| true) | record.gather_permitted(blocks);
+        (self.restorable_blocks).extend(iter_bits(on_sight).map(|index| blocks[index]));
+    }
+
+    pub(crate) fn remove_restorable_blocks(&mut self, train: TrainId) {
+        for block in self.list_blocks(&self.trains[train.0 as usize].path) {
+            self.restorable_blocks.remove(&block);
+        }
     }
 
     /// Grants `blocks` to `train`, with the rank of each index. The caller then stores the path.
@@ -78,7 +104,7 @@ impl BitsetAuthority {
     }
 
     pub(crate) fn deregister_train(&mut self, train: TrainId) {
-        self.release_blocks(train, &[]);
+        self.release_blocks(train, &[], &[]);
         self.store_path(train, &[]);
         self.withdraw_on_sight(train);
         self.leave_queue(train);

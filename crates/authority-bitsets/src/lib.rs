@@ -25,7 +25,7 @@ mod withholdings;
 mod yields;
 
 use arrayvec::ArrayVec;
-use mask::{build_mask, has_bit, iter_bits};
+use mask::{build_mask, build_prefix, has_bit, iter_bits};
 use planes::{Plane, Planes};
 use restrictions::Restrictions;
 use std::collections::{BTreeMap, BTreeSet};
@@ -121,6 +121,10 @@ struct BitsetAuthority {
     passage_trains: BTreeSet<TrainId>,
     /// Per block, the train whose passage on it has `is_handover`.
     receivers: BTreeMap<BlockId, TrainId>,
+    /// The blocks whose permit and passage a `Release` can keep (rule 29).
+    restorable_blocks: BTreeSet<BlockId>,
+    /// One bit per train of the last recovery that may have lost answers (rule 28).
+    unconfirmed_trains: Vec<u64>,
     texts: Texts,
     restrictions: Restrictions,
     /// Per dispatcher, the expiry of each proposal. Expired ones are dropped on its next proposal.
@@ -284,6 +288,9 @@ impl Authority for BitsetAuthority {
     ) -> TrainReply {
         let judged_ms = timestamp_ms.max(self.time_ms);
         let result = self.run_request(train, judged_ms, request);
+        if let Some(word) = self.unconfirmed_trains.get_mut(train.0 as usize / 64) {
+            *word &= !(u64::from(result.is_ok()) << (train.0 % 64));
+        }
         self.build_reply(
             train,
             judged_ms,
@@ -292,17 +299,25 @@ impl Authority for BitsetAuthority {
     }
 
     fn open_session(&mut self, train: TrainId) -> TrainReply {
+        let path = Arc::clone(&self.trains[train.0 as usize].path);
+        let blocks = self.list_blocks(&path);
+        for index in iter_bits(build_prefix(path.len()) & !self.gather_commanded(&blocks)) {
+            self.store_withholding(Withholding {
+                block: blocks[index],
+                train,
+                segment: path[index],
+                since_ms: self.time_ms,
+            });
+        }
+        self.continue_session(train)
+    }
+
+    fn continue_session(&self, train: TrainId) -> TrainReply {
         let mut reply = self.build_reply(train, self.time_ms, Outcome::Described);
         for held in &mut reply.authority {
             if held.detection == Detection::Clear {
                 held.detection = Detection::Unknown;
             }
-            self.store_withholding(Withholding {
-                block: self.configuration.layout.segment_block(held.segment),
-                train,
-                segment: held.segment,
-                since_ms: self.time_ms,
-            });
         }
         reply
     }

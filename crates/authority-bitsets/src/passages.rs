@@ -107,6 +107,7 @@ impl BitsetAuthority {
 
     /// Deletes the passages of `train` on blocks outside its path.
     pub(crate) fn withdraw_passages(&mut self, train: TrainId) {
+        self.remove_restorable_blocks(train);
         let blocks = self.list_blocks(&self.trains[train.0 as usize].path);
         self.edit_passages(train, |passage| blocks.contains(&passage.block));
     }

@@ -48,18 +48,22 @@ impl BitsetAuthority {
             return Ok(AuthorityEnd::PathEnd);
         };
         if path.is_empty() {
-            if record.path.is_empty() {
-                self.tickets.remove(train, &mut self.planes);
-            } else {
-                self.deregister_train(train);
+            match (request, record.path.len()) {
+                (Request::Deregister, _) => self.deregister_train(train),
+                (Request::Release { .. }, _) | (_, 0) => {
+                    self.release_blocks(train, &[], request.get_unused_segments());
+                    self.store_path(train, &[]);
+                    self.tickets.remove(train, &mut self.planes);
+                }
+                _ => self.deregister_train(train),
             }
             return Ok(AuthorityEnd::PathEnd);
         }
         let is_entering = !is_move && self.starts_at_border(path[0]);
         let retained_count = self.count_retained(train, path, &blocks, is_entering)?;
         let (retained, ahead) = blocks.split_at(retained_count);
-        self.release_blocks(train, retained);
-        let recall = self.apply_yield_order(train, retained, is_entering);
+        self.release_blocks(train, retained, request.get_unused_segments());
+        let recall = self.apply_yield_order(train, retained);
         let (granted_count, end) = if recall.is_some() || ahead.is_empty() {
             self.tickets.remove(train, &mut self.planes);
             (0, recall.unwrap_or(AuthorityEnd::PathEnd))
@@ -187,12 +191,14 @@ impl BitsetAuthority {
         let unproven = filter_bits(self.gather_controlled(&blocks), |index| {
             !self.is_proven(record.path[index], blocks[index], judged_ms)
         });
-        let unconfirmed_switches = filter_bits(unproven & !(passages | permitted), |index| {
-            self.is_clear_at_batch_time(blocks[index])
-                && self.is_proven(record.path[index], blocks[index], self.time_ms)
+        let old_proofs = filter_bits(unproven, |index| {
+            self.is_proven(record.path[index], blocks[index], self.time_ms)
         });
+        let unconfirmed_switches = filter_bits(old_proofs & !(passages | permitted), |index| {
+            self.is_clear_at_batch_time(blocks[index])
+        });
+        unconfirmed_mask |= unconfirmed_switches | (old_proofs & detection.occupied & !stopped);
         stopped |= unproven & !unconfirmed_switches;
-        unconfirmed_mask |= unconfirmed_switches;
         detection.clear &= !unconfirmed_switches;
         let on_sight = (detection.unknown() & permitted) | passages;
         let permit_ceilings = permitted & detection.occupied;

@@ -20,7 +20,7 @@ pub(crate) fn matches_creation(
     if let Some(serial) = serial {
         return serial == creation.serial;
     }
-    let has_margin = creation.is_reused && header.wait_s > 0;
+    let has_margin = header.wait_s > 2 * u8::from(!creation.is_reused);
     let margin_ms = u64::from(has_margin) * 1_000 * (u64::from(header.wait_s) + 2);
     creation.session == Some(header.session)
         || creation.time_ms.saturating_add(margin_ms) < header.timestamp_ms

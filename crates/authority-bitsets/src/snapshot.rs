@@ -28,6 +28,8 @@ pub fn restore(configuration: &Configuration, snapshot: &Snapshot) -> Box<dyn Au
         trains: vec![Train::default(); snapshot.trains.len()],
         passage_trains: Default::default(),
         receivers: Default::default(),
+        restorable_blocks: snapshot.restorable_blocks.iter().copied().collect(),
+        unconfirmed_trains: Vec::new(),
         texts: Texts::restore(snapshot),
         min_command_ms: snapshot.min_command_ms,
         next_serial: snapshot.next_serial,
@@ -89,6 +91,7 @@ pub fn restore(configuration: &Configuration, snapshot: &Snapshot) -> Box<dyn Au
     for &order in &snapshot.yield_orders {
         authority.yield_orders.insert(order);
     }
+    authority.replace_unconfirmed_trains(&snapshot.unconfirmed_trains);
     authority.tickets.issued_count = snapshot.ticket_count;
     for ticket in &snapshot.tickets {
         let segments: Arc<[_]> = ticket.entries.iter().map(|entry| entry.segment).collect();
@@ -197,6 +200,10 @@ impl BitsetAuthority {
             successions: self.successions.values().cloned().collect(),
             fence_duration_ms: self.fence_duration_ms,
             switches: self.export_switches(),
+            restorable_blocks: self.restorable_blocks.iter().copied().collect(),
+            unconfirmed_trains: ((0..self.configuration.train_count).map(TrainId))
+                .filter(|train| self.is_unconfirmed(*train))
+                .collect(),
             fences: (self.iter_plane(Plane::Fenced))
                 .map(|index| self.get_fence(BlockId(index as u32)))
                 .collect(),

@@ -32,6 +32,10 @@ impl BlockSwitches {
         (self.detections.as_deref()).filter(|_| self.date_ms >= oldest_ms)
     }
 
+    fn list_commanded(&self) -> &[SwitchPosition] {
+        (self.command.as_ref()).map_or(&[], |command| &command.positions)
+    }
+
     fn list_clamps(&self) -> &[SwitchPosition] {
         self.clamps.as_deref().unwrap_or_default()
     }
@@ -152,9 +156,12 @@ impl BitsetAuthority {
         report: &SwitchReport,
     ) -> SwitchReply {
         let (block, date_ms) = (header.block, header.timestamp_ms.min(self.time_ms));
-        if !self.planes.get_bit(Plane::Switched, block)
-            || !self.store_observation(block, &report.detections, date_ms)
-        {
+        if !self.planes.get_bit(Plane::Switched, block) {
+            return SwitchReply::Mismatch;
+        }
+        let oldest_ms = self.compute_oldest_fresh_date(self.time_ms);
+        let was_silent = self.get_switches(block).get_detections(oldest_ms).is_none();
+        if !self.store_observation(block, &report.detections, date_ms) {
             return SwitchReply::Mismatch;
         }
         let is_in_future =
@@ -170,6 +177,20 @@ impl BitsetAuthority {
                 &Vec::from_iter(clamps.iter().copied().filter(is_kept)),
             );
         }
+        let is_trailed = |position: &SwitchPosition| {
+            report.detections[usize::from(position.switch_index)] == SwitchDetection::Trailed
+        };
+        if self.planes.get_bit(Plane::Closed, block)
+            && (was_silent
+                || !self.is_clear_at_batch_time(block)
+                || self
+                    .get_switches(block)
+                    .list_commanded()
+                    .iter()
+                    .any(is_trailed))
+        {
+            self.cancel_unheld_movement(block);
+        }
         let Some(command) = self.get_switches(block).command.as_deref() else {
             return SwitchReply::Idle;
         };
@@ -178,10 +199,7 @@ impl BitsetAuthority {
             && !self.is_awaiting_clear(block)
             && !self.planes.get_bit(Plane::Withheld, block)
             && !self.restrictions.has_recovery_stop();
-        let is_executable = command.positions.iter().all(|position| {
-            may_move
-                && report.detections[usize::from(position.switch_index)] != SwitchDetection::Trailed
-        });
+        let is_executable = (command.positions.iter()).all(|it| may_move && !is_trailed(it));
         if is_executable {
             SwitchReply::Execute(command.clone())
         } else if (command.positions.iter()).all(|it| shows_position(&report.detections, *it)) {
@@ -195,9 +213,33 @@ impl BitsetAuthority {
     }
 
     /// Replaces the pending command of `block`.
-    pub(crate) fn issue_switch_command(&mut self, block: BlockId, positions: Vec<SwitchPosition>) {
+    fn issue_switch_command(&mut self, block: BlockId, positions: Vec<SwitchPosition>) {
         let serial = self.issue_serial();
         self.get_switches_mut(block).command = Some(Arc::new(SwitchCommand { serial, positions }));
+    }
+
+    /// The effect of `MoveSwitch`.
+    pub(crate) fn move_switch(&mut self, block: BlockId, position: SwitchPosition) {
+        let pending = self.get_switches(block).list_commanded().iter().copied();
+        let others = pending.filter(|other| other.switch_index != position.switch_index);
+        let mut positions = Vec::from_iter(others.chain([position]));
+        positions.sort_unstable();
+        self.issue_switch_command(block, positions);
+    }
+
+    /// The mask of the `blocks` whose pending command has positions.
+    pub(crate) fn gather_commanded(&self, blocks: &[BlockId]) -> u64 {
+        filter_bits(self.gather_controlled(blocks), |index| {
+            !self.get_switches(blocks[index]).list_commanded().is_empty()
+        })
+    }
+
+    /// Rules 31 and 32, for a closed `block`. A reserved block has an owner too, but its release
+    /// has already removed the positions.
+    pub(crate) fn cancel_unheld_movement(&mut self, block: BlockId) {
+        if self.get_owner(block).is_none() {
+            self.cancel_switch_movements(&[block]);
+        }
     }
 
     /// The mask of the controlled `blocks`.
@@ -209,8 +251,13 @@ impl BitsetAuthority {
     }
 
     /// Rule 32, for an extension that takes `segments`, which are in `blocks`.
-    pub(crate) fn command_granted_switches(&mut self, segments: &[SegmentId], blocks: &[BlockId]) {
-        let oldest_ms = self.compute_oldest_fresh_date(self.time_ms);
+    pub(crate) fn command_granted_switches(
+        &mut self,
+        segments: &[SegmentId],
+        blocks: &[BlockId],
+        judged_ms: u64,
+    ) {
+        let oldest_ms = self.compute_oldest_fresh_date(judged_ms);
         for index in iter_bits(self.gather_controlled(blocks)) {
             let state = self.get_switches(blocks[index]);
             let needed = (self.configuration.layout).segment_switch_positions(segments[index]);

@@ -1,6 +1,7 @@
 //! Yield orders (rule 26).
 
 use crate::BitsetAuthority;
+use crate::mask::has_bit;
 use crate::refusals::require;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -71,17 +72,17 @@ impl BitsetAuthority {
     }
 
     /// Returns the recall of a `Move` that keeps the blocks `retained`, if it gets one.
-    /// `is_entering` is true for a border request whose first segment enters the area.
     pub(crate) fn apply_yield_order(
         &mut self,
         train: TrainId,
         retained: &[BlockId],
-        is_entering: bool,
     ) -> Option<AuthorityEnd> {
         let block = self.yield_orders.find_order(train)?.block;
-        if retained.iter().position(|other| *other == block)? == 0
-            && !(is_entering && self.is_clear_at_batch_time(block))
-        {
+        let index = retained.iter().position(|other| *other == block)?;
+        let detection = self.detect_blocks(retained, self.time_ms);
+        let passages = self.trains[train.0 as usize].gather_passages(retained, |_| true);
+        let evidence = (detection.occupied & !passages) | 1;
+        if !has_bit(detection.clear | (detection.clear << 1), index) && evidence >> index != 0 {
             self.yield_orders.remove(train);
             return None;
         }

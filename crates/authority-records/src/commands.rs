@@ -1,7 +1,7 @@
 //! Computes the transition of a dispatcher's command (rules 13 to 27, 30 and 34, and the queries).
 
 use vumara_authority::{
-    BlockId, Command, CommandHeader, CommandRefusal, CommandReply, Device, DispatcherId,
+    BlockId, Command, CommandHeader, CommandRefusal, CommandReply, Device, DispatcherId, Layout,
     MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, MAX_RESTRICTION_BLOCK_COUNT, Passage, Proposal,
     Removal, Restriction, RestrictionId, RestrictionRecord, Serial, Texts, TrainId, TrainStatus,
     YieldOrder,
@@ -14,7 +14,7 @@ use crate::replies::{
 use crate::sensors::Reading;
 use crate::serials::{compute_bucket, matches_creation};
 use crate::state::{Change, State};
-use crate::switches::{plan_clamp, plan_switch_move};
+use crate::switches::{has_unheld_movement, plan_clamp, plan_switch_move};
 use crate::trains::{Train, list_blocks};
 
 /// The changes to commit, and the reply to send afterwards.
@@ -108,6 +108,7 @@ fn is_allowed_for_guest(state: &State, guest: DispatcherId, command: &Command) -
         | Command::ShowRestriction { .. }
         | Command::ShowTrain { .. }
         | Command::ShowTrainDetails { .. }
+        | Command::ShowTrainHolding { .. }
         | Command::ShowSwitches { .. }
         | Command::ShowBlock { .. } => true,
         _ => false,
@@ -175,6 +176,9 @@ fn needs_two_dispatchers(state: &State, sender: DispatcherId, command: &Command)
         | Command::ShowTrainDetails { .. }
         | Command::Yield { .. }
         | Command::WithdrawYield { .. }
+        | Command::WithdrawPermit { .. }
+        | Command::WithdrawPassages { .. }
+        | Command::ShowTrainHolding { .. }
         | Command::ShowSwitches { .. }
         | Command::ShowBlock { .. } => false,
     }
@@ -249,11 +253,16 @@ fn plan_effect(state: &State, header: &CommandHeader, command: &Command) -> Plan
             plan_changes(vec![Change::ReplaceYieldOrder(train, None)])
         }
         Command::PermitOnSight { train, ref blocks } => plan_permit(state, train, blocks),
-        Command::WithdrawOnSight { train } => {
-            let mut record = find_train(state, train)?.clone();
-            record.withdraw_permit(&state.configuration.layout);
-            record.withdraw_passages(&state.configuration.layout);
-            plan_changes(vec![Change::ReplaceTrain(train, record)])
+        Command::WithdrawOnSight { train } => plan_withdrawal(
+            state,
+            train,
+            &[Train::withdraw_permit, Train::withdraw_passages],
+        ),
+        Command::WithdrawPermit { train } => {
+            plan_withdrawal(state, train, &[Train::withdraw_permit])
+        }
+        Command::WithdrawPassages { train } => {
+            plan_withdrawal(state, train, &[Train::withdraw_passages])
         }
         Command::BeginRemoval { train } => plan_removal_start(state, header, train),
         Command::CompleteRemoval { train } => plan_removal_completion(state, train),
@@ -267,7 +276,15 @@ fn plan_effect(state: &State, header: &CommandHeader, command: &Command) -> Plan
             plan_reply(list_restriction_details(state, header, first_id))
         }
         Command::ShowTrainDetails { train } => {
-            plan_reply(describe_train(state, train, find_train(state, train)?))
+            let details = describe_train(state, train, find_train(state, train)?);
+            plan_reply(CommandReply::TrainDetails(details))
+        }
+        Command::ShowTrainHolding { train } => {
+            let record = find_train(state, train)?;
+            plan_reply(CommandReply::TrainHolding {
+                details: describe_train(state, train, record),
+                is_confirmed: !record.is_unconfirmed,
+            })
         }
         Command::ListTrains { first_train } => plan_reply(list_trains(state, first_train)),
         Command::ListPassages { train } => plan_reply(CommandReply::Passages {
@@ -365,6 +382,14 @@ fn validate_block_list(
     } else {
         Ok(())
     }
+}
+
+fn plan_withdrawal(state: &State, train: TrainId, withdrawals: &[fn(&mut Train, &Layout)]) -> Plan {
+    let mut record = find_train(state, train)?.clone();
+    for withdraw in withdrawals {
+        withdraw(&mut record, &state.configuration.layout);
+    }
+    plan_changes(vec![Change::ReplaceTrain(train, record)])
 }
 
 fn plan_yield(state: &State, order: YieldOrder) -> Plan {
@@ -470,10 +495,15 @@ fn plan_imposition(
             removed_blocks,
         }
     };
-    Ok(Transition {
-        reply,
-        changes: vec![Change::InsertRestriction(record, reason.to_owned())],
-    })
+    let mut changes = Vec::new();
+    if let Restriction::Closure { blocks } = &record.restriction {
+        let moving_blocks = blocks
+            .iter()
+            .filter(|&&block| has_unheld_movement(state, block));
+        changes.extend(moving_blocks.copied().map(Change::ClearSwitchPositions));
+    }
+    changes.push(Change::InsertRestriction(record, reason.to_owned()));
+    Ok(Transition { changes, reply })
 }
 
 fn plan_lift(state: &State, id: RestrictionId) -> Plan {
@@ -627,6 +657,7 @@ fn plan_removal_completion(state: &State, train: TrainId) -> Plan {
     }
     let after = Train {
         status: TrainStatus::Removed,
+        is_unconfirmed: before.is_unconfirmed,
         ..Train::default()
     };
     let held_blocks = list_blocks(&state.configuration.layout, &before.path);

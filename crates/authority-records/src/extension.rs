@@ -3,12 +3,13 @@
 
 use vumara_authority::{AuthorityEnd, BlockId, Obstacle, SegmentId, TrainId};
 
-use crate::borders::enters_area;
 use crate::obstacles::TrainView;
 use crate::queue::{Claimants, QueueView, compute_available_mask};
+use crate::sensors::Reading;
 use crate::state::State;
 use crate::switches::record_extension;
 use crate::tickets::iter_awaited_blocks;
+use crate::trains::list_blocks;
 
 /// The variant of a request that has marks.
 #[derive(Clone, Copy, PartialEq)]
@@ -51,13 +52,24 @@ pub struct Extension<'a> {
 }
 
 impl<'a> AcceptedMove<'a> {
-    /// Tests whether the train has run into `block`, which its yield order names (rules 26 and 29).
+    /// Tests whether the train has run into `block`, which its yield order names (rule 26).
     pub fn has_run_into(&self, state: &State, block: BlockId) -> bool {
-        let layout = &state.configuration.layout;
-        let is_before_border = self.kind != MoveKind::Move
-            && enters_area(layout, self.path[0])
-            && state.sensors.is_clear(block, state.time_ms);
-        self.retained_count > 0 && layout.segment_block(self.path[0]) == block && !is_before_border
+        let blocks = list_blocks(
+            &state.configuration.layout,
+            &self.path[..self.retained_count],
+        );
+        let record = state.trains.get_record(self.train);
+        let is_clear = |block| state.sensors.is_clear(block, state.time_ms);
+        let shows_train = |&block: &BlockId| {
+            state.sensors.read_block(block, state.time_ms) == Reading::Occupied
+                && record.find_passage(block).is_none()
+        };
+        match blocks.iter().position(|&retained| retained == block) {
+            None => false,
+            Some(_) if is_clear(block) => false,
+            Some(0) => true,
+            Some(index) => !is_clear(blocks[index - 1]) && blocks[index..].iter().any(shows_train),
+        }
     }
 
     pub fn plan_extension(&self, state: &State, judged_at_ms: u64) -> Extension<'a> {
@@ -208,16 +220,22 @@ impl<'a> AcceptedMove<'a> {
         }
     }
 
-    pub fn commit_extension(&self, state: &mut State, extension: &Extension) -> AuthorityEnd {
+    pub fn commit_extension(
+        &self,
+        state: &mut State,
+        extension: &Extension,
+        judged_at_ms: u64,
+    ) -> AuthorityEnd {
         let (train, time_ms) = (self.train, state.time_ms);
         state
             .trains
-            .replace_path(train, &self.path[..extension.granted_count], time_ms);
+            .replace_path(train, &self.path[..extension.granted_count], &[], time_ms);
         for index in self.retained_count..extension.granted_count {
             let block = state.configuration.layout.segment_block(self.path[index]);
             let rank = self.compute_rank(state, extension.continued_number, index);
             state.record_grant(train, block, rank);
-            record_extension(state, block, self.path[index]);
+            state.trains.record_extension(train, block);
+            record_extension(state, block, self.path[index], judged_at_ms);
         }
         for &claimant in &extension.claimants {
             state.tickets.record_claim(claimant, time_ms);

@@ -118,13 +118,20 @@ impl Authority for State {
 
     fn open_session(&mut self, train: TrainId) -> TrainReply {
         for &segment in &self.trains.get_record(train).path {
-            self.withholdings.insert_record(Withholding {
-                block: self.configuration.layout.segment_block(segment),
-                train,
-                segment,
-                since_ms: self.time_ms,
-            });
+            let block = self.configuration.layout.segment_block(segment);
+            if self.switches.get_pending_positions(block).is_empty() {
+                self.withholdings.insert_record(Withholding {
+                    block,
+                    train,
+                    segment,
+                    since_ms: self.time_ms,
+                });
+            }
         }
+        self.continue_session(train)
+    }
+
+    fn continue_session(&self, train: TrainId) -> TrainReply {
         let mut reply = replies::build_train_reply(self, train, self.time_ms, Outcome::Described);
         for held_block in &mut reply.authority {
             if held_block.detection == Detection::Clear {

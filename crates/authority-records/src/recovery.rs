@@ -26,6 +26,7 @@ pub fn begin_epoch(state: &mut State, recovery: Recovery) {
             continue;
         }
         let mut record = state.trains.get_record(train).clone();
+        record.is_unconfirmed = record.is_registered();
         record.withdraw_permit(layout);
         record.withdraw_passages(layout);
         let mut blocks: BTreeSet<_> = record

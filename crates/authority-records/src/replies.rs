@@ -50,7 +50,8 @@ pub fn build_train_reply(
                 lower_speed_limit(&mut held_block, CLAMP_SPEED_KMH);
             }
             if !view.is_proven(state.time_ms, judged_at_ms) {
-                let is_unconfirmed = view.is_proven(state.time_ms, state.time_ms)
+                let is_proof_old = view.is_proven(state.time_ms, state.time_ms);
+                let is_unconfirmed = is_proof_old
                     && state.sensors.is_clear(block, state.time_ms)
                     && !record.has_permit(block)
                     && record.find_passage(block).is_none();
@@ -58,6 +59,9 @@ pub fn build_train_reply(
                     unconfirmed_mask |= 1 << index;
                     held_block.detection = Detection::Unknown;
                 } else {
+                    if is_proof_old && detection == Detection::Occupied && !held_block.is_stopped {
+                        unconfirmed_mask |= 1 << index;
+                    }
                     held_block.is_stopped = true;
                 }
             }
@@ -205,7 +209,7 @@ pub fn compute_remaining_wait(state: &State, record: &Train) -> Option<u64> {
     Some(wait_ms.saturating_sub(elapsed_ms))
 }
 
-pub fn describe_train(state: &State, train: TrainId, record: &Train) -> CommandReply {
+pub fn describe_train(state: &State, train: TrainId, record: &Train) -> TrainDetails {
     let removal = state
         .history
         .find_removal(train)
@@ -230,7 +234,7 @@ pub fn describe_train(state: &State, train: TrainId, record: &Train) -> CommandR
             .collect();
         details.queue_position = 1 + earlier_trains.len() as u32;
     }
-    CommandReply::TrainDetails(details)
+    details
 }
 
 pub fn describe_block(state: &State, header: &CommandHeader, block: BlockId) -> CommandReply {

@@ -16,9 +16,10 @@ use crate::trains::{Train, list_blocks};
 pub enum AcceptedRequest<'a> {
     Registration(&'a [SegmentId]),
     Deregistration,
-    /// A border request with an empty path, from a train that is not registered.
-    TicketCancellation,
-    Move(AcceptedMove<'a>),
+    /// A border request with an empty path that is no deregistration, and its unused segments.
+    Departure(&'a [SegmentId]),
+    /// With the unused segments.
+    Move(AcceptedMove<'a>, &'a [SegmentId]),
 }
 
 type Plan<'a> = Result<AcceptedRequest<'a>, RequestRefusal>;
@@ -38,23 +39,31 @@ pub fn plan_request<'a>(state: &State, train: TrainId, request: &'a Request) -> 
         Request::Enter { marks, .. } => (MoveKind::Enter, marks),
         Request::Claim { marks, .. } => (MoveKind::Claim, marks),
         Request::Wait { marks, .. } => (MoveKind::Wait, marks),
+        Request::Release { ref unused, .. } if path.is_empty() => {
+            return Ok(AcceptedRequest::Departure(unused));
+        }
+        Request::Release { .. } => (MoveKind::Enter, 0),
+        Request::Deregister => return Ok(AcceptedRequest::Deregistration),
     };
     let allows_borders = kind != MoveKind::Move;
     match (record.is_registered(), path.is_empty()) {
         (false, _) if !allows_borders => Err(RequestRefusal::NotRegistered),
-        (false, true) => Ok(AcceptedRequest::TicketCancellation),
+        (false, true) => Ok(AcceptedRequest::Departure(&[])),
         (true, true) => Ok(AcceptedRequest::Deregistration),
         (_, false) => {
             let layout = &state.configuration.layout;
             let blocks = validate_path(state, path, allows_borders)?;
             let retained_count = count_retained(layout, record, path, &blocks, allows_borders)?;
-            Ok(AcceptedRequest::Move(AcceptedMove {
-                kind,
-                train,
-                path,
-                marks,
-                retained_count,
-            }))
+            Ok(AcceptedRequest::Move(
+                AcceptedMove {
+                    kind,
+                    train,
+                    path,
+                    marks,
+                    retained_count,
+                },
+                request.get_unused_segments(),
+            ))
         }
     }
 }
@@ -65,10 +74,11 @@ pub fn commit_request(
     judged_at_ms: u64,
     request: AcceptedRequest,
 ) -> AuthorityEnd {
+    state.trains.record_confirmation(train);
     let (layout, time_ms) = (&state.configuration.layout, state.time_ms);
     match request {
         AcceptedRequest::Registration(path) => {
-            state.trains.replace_path(train, path, time_ms);
+            state.trains.replace_path(train, path, &[], time_ms);
             state.tickets.remove_ticket(layout, train);
             for block in list_blocks(layout, path) {
                 // Rank 0 overtakes no ticket.
@@ -82,27 +92,37 @@ pub fn commit_request(
             state.commit_change(Change::DequeueTrain(train));
             AuthorityEnd::PathEnd
         }
-        AcceptedRequest::TicketCancellation => {
+        AcceptedRequest::Departure(unused) => {
             state.tickets.remove_ticket(layout, train);
+            retain_path(state, train, &[], unused);
             AuthorityEnd::PathEnd
         }
-        AcceptedRequest::Move(request) => {
+        AcceptedRequest::Move(request, unused) => {
             // The extension is computed from the state after the releases.
-            let retained_path = &request.path[..request.retained_count];
-            let held_path = &state.trains.get_record(train).path;
-            state
-                .switches
-                .record_releases(layout, held_path, retained_path);
-            state.trains.replace_path(train, retained_path, time_ms);
+            retain_path(
+                state,
+                train,
+                &request.path[..request.retained_count],
+                unused,
+            );
             if let Some(order) = state.trains.get_record(train).yield_order
                 && request.has_run_into(state, order.block)
             {
                 state.trains.replace_yield_order(train, None);
             }
             let extension = request.plan_extension(state, judged_at_ms);
-            request.commit_extension(state, &extension)
+            request.commit_extension(state, &extension, judged_at_ms)
         }
     }
+}
+
+/// Releases the blocks of `train` outside `path`.
+fn retain_path(state: &mut State, train: TrainId, path: &[SegmentId], unused: &[SegmentId]) {
+    let held_path = &state.trains.get_record(train).path;
+    (state.switches).record_releases(&state.configuration.layout, held_path, path);
+    state
+        .trains
+        .replace_path(train, path, unused, state.time_ms);
 }
 
 /// Returns the blocks of `path`, which has at most [`MAX_PATH_LENGTH`] segments, if it is valid.

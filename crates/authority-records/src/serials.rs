@@ -52,8 +52,8 @@ pub fn matches_creation(
     if let Some(serial) = serial {
         return serial == creation.serial;
     }
-    let margin_ms = match header.wait_s {
-        1.. if creation.is_reused => 1_000 * (u64::from(header.wait_s) + 2),
+    let margin_ms = match (header.wait_s, creation.is_reused) {
+        (1.., true) | (3.., false) => 1_000 * (u64::from(header.wait_s) + 2),
         _ => 0,
     };
     creation.session == Some(header.session)

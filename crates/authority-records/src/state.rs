@@ -32,6 +32,7 @@ pub enum Change {
     RemoveRestriction(RestrictionId),
     /// The positions of the block's new command, which consumes a serial.
     ReplaceSwitchCommand(BlockId, Vec<SwitchPosition>),
+    ClearSwitchPositions(BlockId),
     /// Also deletes every proposal of `ClampSwitch` for the switch.
     ReplaceClamp {
         block: BlockId,
@@ -120,6 +121,8 @@ impl State {
             fence_duration_ms: self.fences.duration_ms,
             fences: self.fences.export(),
             switches: self.switches.export(self.time_ms),
+            restorable_blocks: self.trains.export_restorable_blocks(),
+            unconfirmed_trains: self.trains.export_unconfirmed_trains(),
         }
     }
 
@@ -210,6 +213,7 @@ impl State {
                 self.switches
                     .replace_command(block, SwitchCommand { serial, positions });
             }
+            Change::ClearSwitchPositions(block) => self.switches.clear_command_positions(block),
             Change::ReplaceClamp {
                 block,
                 switch_index,

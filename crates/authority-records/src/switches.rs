@@ -82,10 +82,10 @@ impl SegmentView<'_> {
     }
 
     /// Returns the positions of the command that taking the segment issues, if any (rule 32).
-    fn plan_command(&self, time_ms: u64) -> Option<Vec<SwitchPosition>> {
+    fn plan_command(&self, judged_at_ms: u64) -> Option<Vec<SwitchPosition>> {
         let is_redundant = match &self.record.command {
             Some(command) => (command.positions.iter().copied()).eq(self.iter_free_positions()),
-            None => self.shows_free_positions(time_ms),
+            None => self.shows_free_positions(judged_at_ms),
         };
         (!is_redundant).then(|| self.iter_free_positions().collect())
     }
@@ -211,6 +211,14 @@ impl SwitchStore {
         })
     }
 
+    /// Returns the positions of the pending command of `block`, if any.
+    pub fn get_pending_positions(&self, block: BlockId) -> &[SwitchPosition] {
+        (self
+            .find_record(block)
+            .and_then(|record| record.command.as_ref()))
+        .map_or(&[], |command| &command.positions)
+    }
+
     pub fn replace_command(&mut self, block: BlockId, command: SwitchCommand) {
         self.get_record_mut(block).command = Some(command);
     }
@@ -303,7 +311,9 @@ pub fn execute_report(
     if !state.contains_block(block) || !state.switches.has_switches(block) {
         return SwitchReply::Mismatch;
     }
+    let max_age_ms = state.switches.max_age_ms;
     let record = state.switches.get_record_mut(block);
+    let was_silent = (record.date_ms).is_none_or(|date_ms| !is_fresh(date_ms, time_ms, max_age_ms));
     if !record.matches_detections(&report.detections) {
         record.date_ms = None;
         return SwitchReply::Mismatch;
@@ -323,10 +333,20 @@ pub fn execute_report(
     let Some(mut command) = record.command.clone() else {
         return SwitchReply::Idle;
     };
-    let is_trailed = |position| get_detection(position) == SwitchDetection::Trailed;
+    let is_trailed =
+        |position: &SwitchPosition| get_detection(position) == SwitchDetection::Trailed;
     let is_shown = |position: &SwitchPosition| {
         get_detection(position) == SwitchDetection::Position(position.position_index)
     };
+    if has_unheld_movement(state, block)
+        && state.restrictions.find_closure(block, None).is_some()
+        && (was_silent
+            || !state.sensors.is_clear(block, time_ms)
+            || command.positions.iter().any(is_trailed))
+    {
+        state.commit_change(Change::ClearSwitchPositions(block));
+        command.positions.clear();
+    }
     if is_free_for_movement(state, block, header.detection_timestamp_ms.max(time_ms))
         && !state.restrictions.has_recovery_stop()
         && !command.positions.iter().any(is_trailed)
@@ -340,6 +360,12 @@ pub fn execute_report(
     }
 }
 
+/// Tests whether `block` has a pending `MoveSwitch`. A reserved block has none, since its release.
+pub fn has_unheld_movement(state: &State, block: BlockId) -> bool {
+    !state.switches.get_pending_positions(block).is_empty()
+        && state.trains.find_holder_or_receiver(block).is_none()
+}
+
 /// Tests whether `block` is not withheld, and is `Clear` by a report dated after its last release.
 fn is_free_for_movement(state: &State, block: BlockId, judged_at_ms: u64) -> bool {
     let Reading::Clear { date_ms } = state.sensors.read_block(block, judged_at_ms) else {
@@ -350,9 +376,9 @@ fn is_free_for_movement(state: &State, block: BlockId, judged_at_ms: u64) -> boo
 }
 
 /// Applies rule 32 to `segment` of `block`, which an extension has taken.
-pub fn record_extension(state: &mut State, block: BlockId, segment: SegmentId) {
+pub fn record_extension(state: &mut State, block: BlockId, segment: SegmentId, judged_at_ms: u64) {
     let view = state.switches.find_controlled_segment(block, segment);
-    if let Some(positions) = view.and_then(|view| view.plan_command(state.time_ms)) {
+    if let Some(positions) = view.and_then(|view| view.plan_command(judged_at_ms)) {
         state.commit_change(Change::ReplaceSwitchCommand(block, positions));
     }
 }
@@ -375,7 +401,15 @@ pub fn plan_switch_move(
         switch_index,
         position_index,
     };
-    Ok(Change::ReplaceSwitchCommand(block, vec![position]))
+    let pending = state.switches.get_pending_positions(block);
+    let lower = pending
+        .iter()
+        .filter(|other| other.switch_index < switch_index);
+    let higher = pending
+        .iter()
+        .filter(|other| other.switch_index > switch_index);
+    let positions = lower.chain([&position]).chain(higher).copied().collect();
+    Ok(Change::ReplaceSwitchCommand(block, positions))
 }
 
 /// Checks a `ClampSwitch`, and returns its effect (rule 34).

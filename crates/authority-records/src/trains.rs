@@ -22,6 +22,10 @@ pub struct Train {
     pub permit: Vec<BlockId>,
     /// By ascending block.
     pub passages: Vec<Passage>,
+    /// The held blocks whose permit and passage a `Release` can keep (rule 29).
+    pub restorable_blocks: Vec<BlockId>,
+    /// Whether it has had no accepted request since a recovery that may have lost answers.
+    pub is_unconfirmed: bool,
     pub yield_order: Option<YieldOrder>,
 }
 
@@ -54,6 +58,7 @@ impl Train {
     pub fn withdraw_permit(&mut self, layout: &Layout) {
         let held_blocks = list_blocks(layout, &self.path);
         self.permit.retain(|block| held_blocks.contains(block));
+        self.restorable_blocks.clear();
     }
 
     /// Deletes the passages on blocks outside `path` (rule 20).
@@ -61,6 +66,7 @@ impl Train {
         let held_blocks = list_blocks(layout, &self.path);
         self.passages
             .retain(|passage| held_blocks.contains(&passage.block));
+        self.restorable_blocks.clear();
     }
 
     pub fn to_record(&self) -> TrainRecord {
@@ -112,6 +118,11 @@ impl TrainStore {
                 path: SmallVec::from_slice(&record.path),
                 permit: record.permit.clone(),
                 passages: passages.to_vec(),
+                restorable_blocks: (list_blocks(layout, &record.path).into_iter())
+                    .filter(|block| snapshot.restorable_blocks.binary_search(block).is_ok())
+                    .collect(),
+                is_unconfirmed: (snapshot.unconfirmed_trains.binary_search(&TrainId(train)))
+                    .is_ok(),
                 yield_order: None,
             };
             store.replace_record(TrainId(train), record, snapshot.batch_time_ms);
@@ -145,6 +156,20 @@ impl TrainStore {
         self.records
             .iter()
             .filter_map(|record| record.yield_order)
+            .collect()
+    }
+
+    pub fn export_restorable_blocks(&self) -> Vec<BlockId> {
+        let blocks = self
+            .records
+            .iter()
+            .flat_map(|record| &record.restorable_blocks);
+        Vec::from_iter(BTreeSet::from_iter(blocks.copied()))
+    }
+
+    pub fn export_unconfirmed_trains(&self) -> Vec<TrainId> {
+        ((0..).map(TrainId).zip(self.records.iter()))
+            .filter_map(|(train, record)| record.is_unconfirmed.then_some(train))
             .collect()
     }
 
@@ -224,8 +249,29 @@ impl TrainStore {
         }
     }
 
-    /// Sets the path of `train`, and updates its permit and passages (rules 6 and 21).
-    pub fn replace_path(&mut self, train: TrainId, path: &[SegmentId], time_ms: u64) {
+    /// Records that `train` has had an accepted request (rule 28).
+    pub fn record_confirmation(&mut self, train: TrainId) {
+        if self.get_record(train).is_unconfirmed {
+            self.records[train.0 as usize].is_unconfirmed = false;
+        }
+    }
+
+    /// Applies rule 29 to `block`, which an extension of `train` has taken.
+    pub fn record_extension(&mut self, train: TrainId, block: BlockId) {
+        let record = self.get_record(train);
+        if record.has_permit(block) || record.find_passage(block).is_some() {
+            self.records[train.0 as usize].restorable_blocks.push(block);
+        }
+    }
+
+    /// Sets the path of `train`, and updates its permit and passages (rules 6, 21 and 29).
+    pub fn replace_path(
+        &mut self,
+        train: TrainId,
+        path: &[SegmentId],
+        unused: &[SegmentId],
+        time_ms: u64,
+    ) {
         let before = self.get_record(train);
         if *before.path == *path {
             return;
@@ -234,14 +280,24 @@ impl TrainStore {
             path: SmallVec::from_slice(path),
             permit: before.permit.clone(),
             passages: before.passages.clone(),
+            restorable_blocks: before.restorable_blocks.clone(),
             ..*before
         };
         if !after.permit.is_empty() || !after.passages.is_empty() {
+            let is_unused = |block| {
+                (before.path.iter())
+                    .any(|it| unused.contains(it) && self.layout.segment_block(*it) == block)
+            };
             for released in subtract_paths(&self.layout, &before.path, path) {
-                after.permit.retain(|&block| block != released);
-                after.passages.retain(|passage| passage.block != released);
+                if !(before.restorable_blocks.contains(&released) && is_unused(released)) {
+                    after.permit.retain(|&block| block != released);
+                    after.passages.retain(|passage| passage.block != released);
+                }
             }
             let held_blocks = list_blocks(&self.layout, path);
+            after
+                .restorable_blocks
+                .retain(|block| held_blocks.contains(block));
             for passage in &mut after.passages {
                 passage.is_handover &= !held_blocks.contains(&passage.block);
             }

@@ -88,6 +88,7 @@ impl Database {
             | Command::ShowRestriction { .. }
             | Command::ShowTrain { .. }
             | Command::ShowTrainDetails { .. }
+            | Command::ShowTrainHolding { .. }
             | Command::ShowSwitches { .. }
             | Command::ShowBlock { .. } => true,
             _ => false,
@@ -128,6 +129,9 @@ impl Database {
             | Command::ShowTrainDetails { .. }
             | Command::Yield { .. }
             | Command::WithdrawYield { .. }
+            | Command::WithdrawPermit { .. }
+            | Command::WithdrawPassages { .. }
+            | Command::ShowTrainHolding { .. }
             | Command::ShowSwitches { .. }
             | Command::ShowBlock { .. } => false,
         }
@@ -168,6 +172,9 @@ impl Database {
             Command::PermitOnSight { train, ref blocks } => self.check_permit(train, blocks),
             Command::WithdrawOnSight { train }
             | Command::WithdrawYield { train }
+            | Command::WithdrawPermit { train }
+            | Command::WithdrawPassages { train }
+            | Command::ShowTrainHolding { train }
             | Command::NameTrain { train, .. }
             | Command::ShowTrainDetails { train }
             | Command::ShowTrain { train }
@@ -414,10 +421,9 @@ impl Database {
                     });
                 }
             }
-            Command::PermitOnSight { train, ref blocks } => {
-                self.permits
-                    .replace_group(train, &self.select_next_permit(train, blocks));
-            }
+            Command::PermitOnSight { train, ref blocks } => self.replace_permit(train, blocks),
+            Command::WithdrawPermit { train } => self.replace_permit(train, &[]),
+            Command::WithdrawPassages { train } => self.withdraw_passages(train),
             Command::WithdrawOnSight { train } => self.withdraw_on_sight(train),
             Command::BeginRemoval { train } => {
                 let since_counted_ms = self.counted_time_ms;
@@ -432,7 +438,7 @@ impl Database {
                 for tuple in self.holds.select(train) {
                     self.withholdings.delete(tuple.block);
                 }
-                self.replace_holds(train, &[]);
+                self.replace_holds(train, &[], &[]);
                 self.apply_removal_step(train, TrainStatus::Removed);
             }
             Command::ReinstateTrain { train } => {
@@ -450,7 +456,10 @@ impl Database {
                     switch_index,
                     position_index,
                 };
-                self.upsert_switch_command(block, vec![position]);
+                let others = (self.switches.select_commanded(block).iter().copied())
+                    .filter(|tuple| tuple.switch_index != switch_index);
+                let positions = BTreeSet::from_iter(others.chain([position]));
+                self.upsert_switch_command(block, Vec::from_iter(positions));
             }
             Command::ClampSwitch {
                 block,
@@ -478,6 +487,11 @@ impl Database {
             },
             _ => restriction.clone(),
         };
+        if let Some((blocks, Effect::Closed)) = project_coverage(&restriction) {
+            (blocks.iter())
+                .filter(|&&block| self.held_by.get(block).is_none())
+                .for_each(|&block| self.switches.clear_command_positions(block));
+        }
         let is_reused = self.lifted_buckets.contains(&(id.0 as u16));
         let creation = self.allocate_creation(Some(session), is_reused);
         self.insert_restriction(RestrictionRecord {
@@ -489,9 +503,14 @@ impl Database {
         self.texts.set_reason(id, reason);
     }
 
-    pub fn withdraw_on_sight(&mut self, train: TrainId) {
+    fn replace_permit(&mut self, train: TrainId, blocks: &[BlockId]) {
+        self.restorable.delete_group(train);
         self.permits
-            .replace_group(train, &self.select_next_permit(train, &[]));
+            .replace_group(train, &self.select_next_permit(train, blocks));
+    }
+
+    pub fn withdraw_on_sight(&mut self, train: TrainId) {
+        self.replace_permit(train, &[]);
         self.withdraw_passages(train);
     }
 

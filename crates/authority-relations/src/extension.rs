@@ -1,7 +1,7 @@
 //! The extension of a path (rule 7), with its effects on tickets and yield orders (rules 25 and 26),
 //! and the steps that replace it in a `Claim` or `Wait` (rule 29).
 
-use vumara_authority::{AuthorityEnd, BlockId, Obstacle, Ticket, TicketEntry, TrainId};
+use vumara_authority::{AuthorityEnd, BlockId, Detection, Obstacle, Ticket, TicketEntry, TrainId};
 
 use crate::{
     queue::QueueView,
@@ -62,7 +62,7 @@ impl Database {
         judged_at_ms: u64,
     ) -> AuthorityEnd {
         let (retained, tuples) = requested.split_at(self.holds.select(train).len());
-        let recall = self.apply_yield_order(train, kind, retained);
+        let recall = self.apply_yield_order(train, retained);
         if recall.is_some() || tuples.is_empty() {
             self.tickets.delete(train, &self.configuration.layout);
             return recall.unwrap_or(AuthorityEnd::PathEnd);
@@ -96,13 +96,18 @@ impl Database {
 
         let granted_count = extension.count_granted(obstruction);
         let retained_count = requested.len() - tuples.len();
-        self.replace_holds(train, &requested[..retained_count + granted_count]);
+        self.replace_holds(train, &requested[..retained_count + granted_count], &[]);
         if granted_count > 0 || extension.continued_number.is_none() {
             self.tickets.delete(train, &self.configuration.layout);
         }
         for (offset, tuple) in tuples[..granted_count].iter().enumerate() {
             self.record_grant(train, tuple.block, extension.compute_rank(offset));
-            self.command_extended_block(tuple.segment, tuple.block);
+            self.command_extended_block(tuple.segment, tuple.block, extension.judged_at_ms);
+            if self.permits.contains(train, &tuple.block)
+                || self.passages.get(train, tuple.block).is_some()
+            {
+                self.restorable.insert(train, tuple.block);
+            }
         }
 
         let Some((offset, obstacle)) = obstruction else {
@@ -192,13 +197,17 @@ impl Database {
     fn apply_yield_order(
         &mut self,
         train: TrainId,
-        kind: RequestKind,
         retained: &[PathTuple],
     ) -> Option<AuthorityEnd> {
         let block = self.yields.get(train)?.block;
-        let tuple = retained.iter().find(|tuple| tuple.block == block)?;
-        let is_before_border = self.is_border_entry(kind, tuple.segment) && self.is_clear(block);
-        if tuple.index == 0 && !is_before_border {
+        let index = retained.iter().find(|tuple| tuple.block == block)?.index;
+        let is_outside = (retained.iter())
+            .filter(|tuple| tuple.index == index || tuple.index + 1 == index)
+            .any(|tuple| self.is_clear(tuple.block));
+        let is_detected = (retained.iter())
+            .filter(|tuple| tuple.index >= index && self.passages.get(train, tuple.block).is_none())
+            .any(|tuple| self.select_detection(tuple.block, self.time_ms) == Detection::Occupied);
+        if !is_outside && (index == 0 || is_detected) {
             self.yields.delete(train);
             return None;
         }

@@ -119,11 +119,16 @@ impl Authority for Database {
         let outcome = self
             .execute_request(train, judged_at_ms, request)
             .map_or_else(Outcome::Refused, Outcome::Accepted);
+        if let Outcome::Accepted(_) = outcome {
+            self.unconfirmed.delete(train);
+        }
         self.select_train_reply(train, judged_at_ms, outcome)
     }
 
     fn open_session(&mut self, train: TrainId) -> TrainReply {
-        for tuple in self.holds.select(train) {
+        let permitted = (self.holds.select(train).iter())
+            .filter(|tuple| self.switches.select_commanded(tuple.block).is_empty());
+        for tuple in permitted {
             self.withholdings.upsert(Withholding {
                 block: tuple.block,
                 train,
@@ -131,6 +136,10 @@ impl Authority for Database {
                 since_ms: self.time_ms,
             });
         }
+        self.continue_session(train)
+    }
+
+    fn continue_session(&self, train: TrainId) -> TrainReply {
         let mut reply = self.select_train_reply(train, self.time_ms, Outcome::Described);
         (reply.authority.iter_mut())
             .filter(|held| held.detection == Detection::Clear)

@@ -145,6 +145,10 @@ impl Database {
             Command::ShowTrainDetails { train } => {
                 CommandReply::TrainDetails(self.select_train_details(train))
             }
+            Command::ShowTrainHolding { train } => CommandReply::TrainHolding {
+                details: self.select_train_details(train),
+                is_confirmed: self.unconfirmed.get(train).is_none(),
+            },
             Command::ShowBlock { block } => CommandReply::Block {
                 holder: self.select_holder(block),
                 detection: self.select_detection(block, judged_at_ms),

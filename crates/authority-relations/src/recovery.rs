@@ -26,7 +26,11 @@ impl Database {
 
         let mut stops = vec![(Restriction::StopAll, Recovery::STOP_REASON)];
         if recovery.may_have_lost_answers {
+            self.unconfirmed = Default::default();
             for train in (0..self.configuration.train_count).map(TrainId) {
+                if self.is_registered(train) {
+                    self.unconfirmed.upsert(train, ());
+                }
                 self.withdraw_on_sight(train);
                 let blocks: BTreeSet<_> = (self.passages.select(train).iter())
                     .map(|tuple| tuple.block)

@@ -17,13 +17,16 @@ impl Database {
         judged_at_ms: u64,
         request: &Request,
     ) -> Result<AuthorityEnd, Refusal> {
-        let (kind, path, marks) = match *request {
-            Request::Register { ref path } => (RequestKind::Register, path, 0),
-            Request::Move { ref path, marks } => (RequestKind::Move, path, marks),
-            Request::Enter { ref path, marks } => (RequestKind::Enter, path, marks),
-            Request::Claim { ref path, marks } => (RequestKind::Claim, path, marks),
-            Request::Wait { ref path, marks } => (RequestKind::Wait, path, marks),
+        let (kind, marks) = match *request {
+            Request::Register { .. } => (RequestKind::Register, 0),
+            Request::Move { marks, .. } => (RequestKind::Move, marks),
+            Request::Enter { marks, .. } => (RequestKind::Enter, marks),
+            Request::Claim { marks, .. } => (RequestKind::Claim, marks),
+            Request::Wait { marks, .. } => (RequestKind::Wait, marks),
+            Request::Release { .. } => (RequestKind::Release, 0),
+            Request::Deregister => (RequestKind::Deregister, 0),
         };
+        let (path, unused) = (request.get_path(), request.get_unused_segments());
         let is_registration = kind == RequestKind::Register;
         let is_registered = self.is_registered(train);
         refuse_first([
@@ -46,7 +49,7 @@ impl Database {
         match kind {
             RequestKind::Register => {
                 self.check_registration(train, requested, judged_at_ms)?;
-                self.replace_holds(train, requested);
+                self.replace_holds(train, requested, &[]);
                 self.tickets.delete(train, &self.configuration.layout);
                 for tuple in requested {
                     // No ticket is below rank 0, so a registration overtakes none.
@@ -55,19 +58,20 @@ impl Database {
                 }
                 Ok(AuthorityEnd::PathEnd)
             }
-            _ if requested.is_empty() && !is_registered => {
-                self.tickets.delete(train, &self.configuration.layout);
-                Ok(AuthorityEnd::PathEnd)
-            }
             _ if requested.is_empty() => {
-                self.replace_holds(train, &[]);
-                self.withdraw_on_sight(train);
-                self.dequeue_train(train);
+                self.replace_holds(train, &[], unused);
+                self.tickets.delete(train, &self.configuration.layout);
+                if kind == RequestKind::Deregister
+                    || (is_registered && kind != RequestKind::Release)
+                {
+                    self.withdraw_on_sight(train);
+                    self.dequeue_train(train);
+                }
                 Ok(AuthorityEnd::PathEnd)
             }
             _ => {
                 let retained_count = self.count_retained(train, kind, requested)?;
-                self.replace_holds(train, &requested[..retained_count]);
+                self.replace_holds(train, &requested[..retained_count], unused);
                 Ok(self.extend_path(train, kind, requested, marks, judged_at_ms))
             }
         }
@@ -115,7 +119,7 @@ impl Database {
     }
 
     /// Whether `segment` enters the area, and a request of `kind` may cross a border (rule 29).
-    pub fn is_border_entry(&self, kind: RequestKind, segment: SegmentId) -> bool {
+    fn is_border_entry(&self, kind: RequestKind, segment: SegmentId) -> bool {
         let layout = &self.configuration.layout;
         kind != RequestKind::Move
             && layout

@@ -73,6 +73,8 @@ pub enum RequestKind {
     Enter,
     Claim,
     Wait,
+    Release,
+    Deregister,
 }
 
 /// What a restriction does to a block that it covers.
@@ -102,6 +104,10 @@ pub struct Database {
     pub held_by: UniqueRelation<BlockId, TrainId>,
     pub permits: GroupedRelation<TrainId, BlockId>,
     pub passages: Passages,
+    /// The tuples of `holds` whose permit and passage a `Release` can keep (rule 29).
+    pub restorable: GroupedRelation<TrainId, BlockId>,
+    /// The trains without an accepted request since a recovery that may have lost answers.
+    pub unconfirmed: UniqueRelation<TrainId, ()>,
     pub withholdings: Withholdings,
     pub tickets: Tickets,
     pub yields: Yields,
@@ -148,7 +154,8 @@ fn anti_join_on_block<'a>(
 
 impl Database {
     /// Makes `path` the path of `train`, and releases every other block that it holds (rule 6).
-    pub fn replace_holds(&mut self, train: TrainId, path: &[PathTuple]) {
+    /// The join of `unused` and `restorable` keeps its permit and passages.
+    pub fn replace_holds(&mut self, train: TrainId, path: &[PathTuple], unused: &[SegmentId]) {
         let held = self.holds.select(train);
         if held == path {
             return;
@@ -157,8 +164,13 @@ impl Database {
             self.held_by.delete(deleted.block);
             self.released.upsert(deleted.block, self.time_ms.into());
             self.switches.clear_command_positions(deleted.block);
-            self.permits.delete(train, &deleted.block);
-            self.passages.delete(train, deleted.block);
+            if !(unused.contains(&deleted.segment)
+                && self.restorable.contains(train, &deleted.block))
+            {
+                self.permits.delete(train, &deleted.block);
+                self.passages.delete(train, deleted.block);
+            }
+            self.restorable.delete(train, &deleted.block);
         }
         for inserted in anti_join_on_block(path, held) {
             self.held_by.upsert(inserted.block, train);
@@ -224,6 +236,7 @@ impl Database {
 
     /// Deletes the passages of `train` on blocks outside its path (rule 20).
     pub fn withdraw_passages(&mut self, train: TrainId) {
+        self.restorable.delete_group(train);
         (self.passages).delete_where(train, |block| self.held_by.get(block) != Some(&train));
     }
 }

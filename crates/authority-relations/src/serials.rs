@@ -57,7 +57,7 @@ impl Database {
 
 fn precedes_command(creation: &Creation, header: &CommandHeader) -> bool {
     let margin_ms = match header.wait_s {
-        wait_s @ 1.. if creation.is_reused => 1_000 * (u64::from(wait_s) + 2),
+        wait_s @ 1.. if creation.is_reused || wait_s >= 3 => 1_000 * (u64::from(wait_s) + 2),
         _ => 0,
     };
     creation.session == Some(header.session)

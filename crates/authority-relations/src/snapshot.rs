@@ -1,6 +1,6 @@
 //! Conversion between the relations and the canonical snapshot.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use vumara_authority::{
     BlockRecord, Configuration, Release, Removal, RestrictionRecord, Snapshot, Succession,
@@ -28,6 +28,8 @@ pub fn import_snapshot(configuration: &Configuration, snapshot: &Snapshot) -> Da
         held_by: Default::default(),
         permits: Default::default(),
         passages: Default::default(),
+        restorable: Default::default(),
+        unconfirmed: Default::default(),
         withholdings: Default::default(),
         tickets: Default::default(),
         yields: Default::default(),
@@ -64,9 +66,19 @@ pub fn import_snapshot(configuration: &Configuration, snapshot: &Snapshot) -> Da
     for (train, record) in (0..).map(TrainId).zip(&snapshot.trains) {
         database.set_status(train, record.status);
         let path = Vec::from_iter(database.join_layout(&record.path));
-        database.replace_holds(train, &path);
+        database.replace_holds(train, &path, &[]);
+        for tuple in &path {
+            if snapshot
+                .restorable_blocks
+                .binary_search(&tuple.block)
+                .is_ok()
+            {
+                database.restorable.insert(train, tuple.block);
+            }
+        }
         database.permits.replace_group(train, &record.permit);
     }
+    (database.unconfirmed).upsert_all(snapshot.unconfirmed_trains.iter().map(|&train| (train, ())));
     for tuple in &snapshot.proposals {
         (database.proposes).upsert(tuple.dispatcher, &tuple.command, tuple.expires_at_ms);
     }
@@ -158,6 +170,12 @@ pub fn export_snapshot(database: &Database) -> Snapshot {
         tickets: trains
             .clone()
             .filter_map(|train| database.tickets.get(train).cloned())
+            .collect(),
+        restorable_blocks: Vec::from_iter(BTreeSet::from_iter(
+            (trains.clone()).flat_map(|train| database.restorable.select(train).iter().copied()),
+        )),
+        unconfirmed_trains: (trains.clone())
+            .filter(|&train| database.unconfirmed.get(train).is_some())
             .collect(),
         yield_orders: trains
             .filter_map(|train| database.yields.get(train))

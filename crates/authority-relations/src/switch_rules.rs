@@ -50,6 +50,7 @@ impl Database {
             self.switches.delete_observation(block);
             return SwitchReply::Mismatch;
         }
+        let was_silent = self.select_switch_detections(block, self.time_ms).is_none();
         let lead_ms = header.timestamp_ms.saturating_sub(self.time_ms);
         if lead_ms > self.configuration.parameters.report_max_lead_ms {
             self.switches.delete_observation(block);
@@ -57,6 +58,14 @@ impl Database {
             (self.switches).upsert_observation(block, header.timestamp_ms - lead_ms, detections);
         }
         self.switches.delete_contradicted_clamps(block, detections);
+        let is_trailed = (self.switches.select_commanded(block).iter())
+            .any(|&position| get_detection(detections, position) == Some(SwitchDetection::Trailed));
+        if self.select_closure(block, None).is_some()
+            && self.held_by.get(block).is_none()
+            && (was_silent || is_trailed || !self.is_clear(block))
+        {
+            self.switches.clear_command_positions(block);
+        }
         let Some(command) = self.switches.commands.get(block) else {
             return SwitchReply::Idle;
         };
@@ -65,8 +74,6 @@ impl Database {
             return SwitchReply::Idle;
         }
         let judged_at_ms = header.detection_timestamp_ms.max(self.time_ms);
-        let is_trailed = (command.positions.iter())
-            .any(|&position| get_detection(detections, position) == Some(SwitchDetection::Trailed));
         let may_move = self.select_detection(block, judged_at_ms) == Detection::Clear
             && !self.is_reported_before_release(block)
             && self.withholdings.get(block).is_none()
@@ -147,7 +154,12 @@ impl Database {
     }
 
     /// Rule 32, after an extension has taken `segment`, which is in `block`.
-    pub fn command_extended_block(&mut self, segment: SegmentId, block: BlockId) {
+    pub fn command_extended_block(
+        &mut self,
+        segment: SegmentId,
+        block: BlockId,
+        judged_at_ms: u64,
+    ) {
         if !self.is_controlled(block) {
             return;
         }
@@ -155,7 +167,7 @@ impl Database {
             Some(command) => {
                 (self.select_free_positions(segment, block)).eq(command.positions.iter().copied())
             }
-            None => self.detects_free_positions(segment, block, self.time_ms),
+            None => self.detects_free_positions(segment, block, judged_at_ms),
         };
         if !is_redundant {
             let positions = self.select_free_positions(segment, block).collect();
@@ -208,7 +220,8 @@ impl Database {
             if self.is_proven(segment, block, judged_at_ms) {
                 continue;
             }
-            let is_unconfirmed = self.is_proven(segment, block, self.time_ms)
+            let is_proof_old = self.is_proven(segment, block, self.time_ms);
+            let is_unconfirmed = is_proof_old
                 && self.is_clear(block)
                 && !self.permits.contains(train, &block)
                 && self.passages.get(train, block).is_none();
@@ -216,6 +229,9 @@ impl Database {
                 unconfirmed_mask |= 1 << index;
                 held_block.detection = Detection::Unknown;
             } else {
+                let is_entered = held_block.detection == Detection::Occupied;
+                unconfirmed_mask |=
+                    u64::from(is_proof_old && is_entered && !self.is_stopped(block)) << index;
                 held_block.is_stopped = true;
             }
         }

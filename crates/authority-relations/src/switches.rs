@@ -98,7 +98,12 @@ impl Switches {
         self.clamps.delete_group(block);
     }
 
-    /// The effect of a registration or release of `block` on its pending command (rule 32).
+    /// Returns the positions of the pending command of `block`.
+    pub fn select_commanded(&self, block: BlockId) -> &[SwitchPosition] {
+        (self.commands.get(block)).map_or(&[], |command| &command.positions)
+    }
+
+    /// The effect of a registration, release or closure of `block` on its pending command (rule 32).
     pub fn clear_command_positions(&mut self, block: BlockId) {
         if (self.commands.get(block)).is_some_and(|command| !command.positions.is_empty())
             && let Some(command) = self.commands.get_mut(block)

@@ -50,6 +50,7 @@ impl Tables {
             | Command::ShowRestriction { .. }
             | Command::ShowTrain { .. }
             | Command::ShowTrainDetails { .. }
+            | Command::ShowTrainHolding { .. }
             | Command::ShowSwitches { .. }
             | Command::ShowBlock { .. } => true,
             _ => false,
@@ -127,6 +128,9 @@ impl Tables {
             }
             Command::WithdrawOnSight { train }
             | Command::WithdrawYield { train }
+            | Command::WithdrawPermit { train }
+            | Command::WithdrawPassages { train }
+            | Command::ShowTrainHolding { train }
             | Command::NameTrain { train, .. }
             | Command::ShowTrainDetails { train }
             | Command::ShowTrain { train }

@@ -100,6 +100,8 @@ impl Tables {
             Command::Lift { id } => self.lift_restriction(id),
             Command::PermitOnSight { train, ref blocks } => self.replace_permit(train, blocks),
             Command::WithdrawOnSight { train } => self.withdraw_on_sight(train),
+            Command::WithdrawPermit { train } => self.replace_permit(train, &[]),
+            Command::WithdrawPassages { train } => self.withdraw_passages(train),
             Command::Yield {
                 train,
                 block,
@@ -147,6 +149,12 @@ impl Tables {
             Command::ShowTrainDetails { train } => {
                 return Ok(CommandReply::TrainDetails(self.build_train_details(train)));
             }
+            Command::ShowTrainHolding { train } => {
+                return Ok(CommandReply::TrainHolding {
+                    details: self.build_train_details(train),
+                    is_confirmed: self.unconfirmed_trains.get(train.0).is_none(),
+                });
+            }
             Command::ListTrains { first_train } => return Ok(self.list_trains(first_train)),
             Command::ListProposals { first_index } => {
                 return Ok(self.list_proposals(header, first_index));
@@ -177,7 +185,12 @@ impl Tables {
                     switch_index,
                     position_index,
                 };
-                self.issue_switch_command(block, vec![position]);
+                let mut positions = self.get_commanded_positions(block).to_vec();
+                match positions.binary_search_by_key(&switch_index, |it| it.switch_index) {
+                    Ok(index) => positions[index] = position,
+                    Err(index) => positions.insert(index, position),
+                }
+                self.issue_switch_command(block, positions);
             }
             Command::ClampSwitch {
                 block,
@@ -211,6 +224,13 @@ impl Tables {
     fn replace_permit(&mut self, train: TrainId, blocks: &[BlockId]) {
         let permit = self.build_permit(train, blocks);
         self.trains.set_permit(train, &permit);
+        self.remove_restorable_blocks(train);
+    }
+
+    fn remove_restorable_blocks(&mut self, train: TrainId) {
+        for segment in self.trains.read_path(train) {
+            self.restorable_blocks.remove(self.get_block(segment).0);
+        }
     }
 
     /// Withdraws the permit and the passages of `train`.
@@ -221,6 +241,7 @@ impl Tables {
 
     /// Deletes the passages of `train` on blocks outside its path.
     fn withdraw_passages(&mut self, train: TrainId) {
+        self.remove_restorable_blocks(train);
         self.passages
             .delete_passages(train, |block| !self.trains.is_in_path(train, block));
     }

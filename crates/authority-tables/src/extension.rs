@@ -65,7 +65,16 @@ impl Tables {
 
         if granted_count > retained_count {
             self.grant_path(train, &path[..granted_count], retained_count, get_rank);
-            self.command_extension(&path[retained_count..granted_count]);
+            let granted = &path[retained_count..granted_count];
+            self.command_extension(granted, extension.judged_at_ms);
+            for &segment in granted {
+                let block = self.get_block(segment);
+                if self.trains.is_in_permit(train, block)
+                    || self.passages.get_passage(train, block).is_some()
+                {
+                    self.restorable_blocks.insert(block.0, block);
+                }
+            }
         }
         let Some(Obstruction { index, obstacle }) = obstruction else {
             self.tickets.remove_ticket(train);

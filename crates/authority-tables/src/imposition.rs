@@ -29,6 +29,13 @@ impl Tables {
             return Err(CommandRefusal::TooManyRestrictions);
         }
 
+        if let Restriction::Closure { blocks } = &restriction {
+            for &block in blocks {
+                if self.trains.get_holder(block).is_none() {
+                    self.clear_commanded_positions(block);
+                }
+            }
+        }
         let is_reused = self.lifted_buckets.get(get_bucket(id).into()).is_some();
         let creation = self.issue_creation(Some(header.session), is_reused);
         let record = RestrictionRecord {

@@ -80,6 +80,10 @@ struct Tables {
     lifted_buckets: PagedArray<u16>,
     /// Indexed by train.
     removals: PagedArray<Removal>,
+    /// Each restorable block (rule 29) is stored at its own index.
+    restorable_blocks: PagedArray<BlockId>,
+    /// Each unconfirmed train (rule 28) is stored at its own index.
+    unconfirmed_trains: PagedArray<TrainId>,
 }
 
 impl Tables {
@@ -157,14 +161,22 @@ impl Authority for Tables {
     ) -> TrainReply {
         let judged_at_ms = timestamp_ms.max(self.batch_time_ms);
         let outcome = match self.execute_request(train, judged_at_ms, request) {
-            Ok(end) => Outcome::Accepted(end),
+            Ok(end) => {
+                self.unconfirmed_trains.remove(train.0);
+                Outcome::Accepted(end)
+            }
             Err(refusal) => Outcome::Refused(refusal),
         };
         self.build_train_reply(train, judged_at_ms, outcome)
     }
 
     fn open_session(&mut self, train: TrainId) -> TrainReply {
-        self.execute_session_opening(train)
+        self.withhold_path(train);
+        self.describe_session(train)
+    }
+
+    fn continue_session(&self, train: TrainId) -> TrainReply {
+        self.describe_session(train)
     }
 
     fn export_snapshot(&self) -> Snapshot {

@@ -32,6 +32,11 @@ impl Tables {
             if !recovery.may_have_lost_answers {
                 continue;
             }
+            if self.trains.is_registered(train) {
+                self.unconfirmed_trains.insert(train.0, train);
+            } else {
+                self.unconfirmed_trains.remove(train.0);
+            }
             self.withdraw_on_sight(train);
             let mut blocks = self.trains.get_permit(train).to_vec();
             for passage in self.passages.get_row(train) {

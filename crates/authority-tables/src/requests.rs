@@ -30,6 +30,15 @@ impl Tables {
             (Request::Register { .. }, true) => Err(RequestRefusal::AlreadyRegistered),
             (Request::Register { .. }, false) => self.register_train(train, judged_at_ms, path),
             (Request::Move { .. }, false) => Err(RequestRefusal::NotRegistered),
+            (Request::Deregister, _) => {
+                self.deregister_train(train);
+                Ok(AuthorityEnd::PathEnd)
+            }
+            (Request::Release { unused, .. }, _) if path.is_empty() => {
+                self.retain_path(train, &self.trains.read_path(train), &[], unused);
+                self.tickets.remove_ticket(train);
+                Ok(AuthorityEnd::PathEnd)
+            }
             (_, false) if path.is_empty() => {
                 self.tickets.remove_ticket(train);
                 Ok(AuthorityEnd::PathEnd)
@@ -97,15 +106,14 @@ impl Tables {
                     return Err(RequestRefusal::SegmentMismatch { index: index as u8 });
                 }
             }
-            self.retain_path(train, &held_path, &path[..retained_count]);
+            let unused = request.get_unused_segments();
+            self.retain_path(train, &held_path, &path[..retained_count], unused);
         }
 
         if let Some(order) = self.yield_orders.get_order(train)
             && self.trains.is_in_path(train, order.block)
         {
-            let is_before_border = starts_at_border
-                && self.blocks.get_detection(blocks[0], self.batch_time_ms) == Detection::Clear;
-            if order.block == blocks[0] && !is_before_border {
+            if self.has_run_into(train, order.block, &blocks[..retained_count]) {
                 self.yield_orders.delete_order(train);
             } else {
                 self.tickets.remove_ticket(train);
@@ -133,6 +141,28 @@ impl Tables {
             Request::Claim { .. } | Request::Wait { .. } => self.claim_path(&extension),
             _ => self.extend_path(&extension),
         })
+    }
+
+    /// Whether detection shows `train` in `target`, which is one of its `retained_blocks` (rule 26).
+    fn has_run_into(&self, train: TrainId, target: BlockId, retained_blocks: &[BlockId]) -> bool {
+        let mut is_previous_clear = false;
+        let mut has_passed_target = false;
+        for (index, &block) in retained_blocks.iter().enumerate() {
+            let detection = self.blocks.get_detection(block, self.batch_time_ms);
+            if block == target {
+                if detection == Detection::Clear || is_previous_clear {
+                    return false;
+                }
+                has_passed_target = true;
+            }
+            let shows_train = detection == Detection::Occupied
+                && self.passages.get_passage(train, block).is_none();
+            if has_passed_target && (index == 0 || shows_train) {
+                return true;
+            }
+            is_previous_clear = detection == Detection::Clear;
+        }
+        false
     }
 
     /// Whether the entry of `segment` is a border.
@@ -195,6 +225,7 @@ impl Tables {
         train: TrainId,
         held_path: &[SegmentId],
         retained_path: &[SegmentId],
+        unused: &[SegmentId],
     ) {
         self.trains.unlink_path(held_path);
         self.trains.link_path(train, retained_path);
@@ -203,6 +234,11 @@ impl Tables {
             if self.trains.get_holder(block).is_none() {
                 self.blocks.store_release(block, self.batch_time_ms);
                 self.clear_commanded_positions(block);
+                let is_restorable = self.restorable_blocks.get(block.0).is_some();
+                self.restorable_blocks.remove(block.0);
+                if is_restorable && unused.contains(&segment) {
+                    continue;
+                }
                 self.trains.remove_from_permit(train, block);
                 self.passages
                     .delete_passages(train, |passage_block| passage_block == block);
@@ -217,19 +253,28 @@ impl Tables {
         self.trains.set_permit(train, &[]);
         self.passages.delete_passages(train, |_| true);
         let held_path = self.trains.read_path(train);
-        self.retain_path(train, &held_path, &[]);
+        self.retain_path(train, &held_path, &[], &[]);
     }
 
-    /// Withholds the path of `train` (rule 23), and describes it without any `Clear` (rule 2.5).
-    pub(crate) fn execute_session_opening(&mut self, train: TrainId) -> TrainReply {
+    /// Withholds the blocks of `train` that a reply may have permitted (rule 23).
+    pub(crate) fn withhold_path(&mut self, train: TrainId) {
+        for segment in self.trains.read_path(train) {
+            let block = self.get_block(segment);
+            if self.get_commanded_positions(block).is_empty() {
+                self.withholdings.store_withholding(Withholding {
+                    block,
+                    train,
+                    segment,
+                    since_ms: self.batch_time_ms,
+                });
+            }
+        }
+    }
+
+    /// Describes the path of `train` without any `Clear` (rule 2.5).
+    pub(crate) fn describe_session(&self, train: TrainId) -> TrainReply {
         let mut reply = self.build_train_reply(train, self.batch_time_ms, Outcome::Described);
         for held_block in &mut reply.authority {
-            self.withholdings.store_withholding(Withholding {
-                block: self.get_block(held_block.segment),
-                train,
-                segment: held_block.segment,
-                since_ms: self.batch_time_ms,
-            });
             if held_block.detection == Detection::Clear {
                 held_block.detection = Detection::Unknown;
             }

@@ -57,7 +57,8 @@ impl Tables {
 
 fn is_created_before(creation: &Creation, header: &CommandHeader) -> bool {
     let mut latest_ms = creation.time_ms;
-    if creation.is_reused && header.wait_s > 0 {
+    let max_ignored_wait_s = if creation.is_reused { 0 } else { 2 };
+    if header.wait_s > max_ignored_wait_s {
         latest_ms = latest_ms.saturating_add(1_000 * (u64::from(header.wait_s) + 2));
     }
     creation.session == Some(header.session) || latest_ms < header.timestamp_ms

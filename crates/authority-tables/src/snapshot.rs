@@ -25,6 +25,14 @@ impl Tables {
         for &removal in &snapshot.removals {
             removals.insert(removal.train.0, removal);
         }
+        let mut restorable_blocks = PagedArray::default();
+        for &block in &snapshot.restorable_blocks {
+            restorable_blocks.insert(block.0, block);
+        }
+        let mut unconfirmed_trains = PagedArray::default();
+        for &train in &snapshot.unconfirmed_trains {
+            unconfirmed_trains.insert(train.0, train);
+        }
         Self {
             configuration: configuration.clone(),
             batch_time_ms: snapshot.batch_time_ms,
@@ -49,6 +57,8 @@ impl Tables {
             next_serial: snapshot.next_serial,
             lifted_buckets,
             removals,
+            restorable_blocks,
+            unconfirmed_trains,
         }
     }
 
@@ -81,6 +91,8 @@ impl Tables {
             fence_duration_ms: self.fences.duration_ms,
             fences: self.fences.export_records(),
             switches: self.switches.export_records(self.batch_time_ms),
+            restorable_blocks: self.restorable_blocks.iter().copied().collect(),
+            unconfirmed_trains: self.unconfirmed_trains.iter().copied().collect(),
         }
     }
 }

@@ -20,6 +20,11 @@ impl Tables {
             return SwitchReply::Mismatch;
         }
         let is_match = matches_switches(report, self.switches.get_position_counts(block));
+        let was_observed = (self.switches.get_record(block)).is_some_and(|it| {
+            self.switches
+                .get_observation(it, self.batch_time_ms)
+                .is_some()
+        });
         let record = self.switches.get_writable_record(block);
         let previous = record.observation.take();
         if !is_match {
@@ -41,12 +46,22 @@ impl Tables {
             SwitchDetection::Undetected | SwitchDetection::Trailed => true,
         });
 
-        let Some(command) = record.command.clone() else {
+        let Some(mut command) = record.command.clone() else {
             return SwitchReply::Idle;
         };
         let judged_at_ms = header.detection_timestamp_ms.max(self.batch_time_ms);
         let is_trailed = (command.positions.iter())
             .any(|position| get_detection(report, position) == SwitchDetection::Trailed);
+        let may_move_at_once = was_observed
+            && !is_trailed
+            && self.blocks.get_detection(block, self.batch_time_ms) == Detection::Clear;
+        if !may_move_at_once
+            && self.restrictions.get_effect(block).closure.is_some()
+            && self.trains.get_holder(block).is_none()
+        {
+            self.clear_commanded_positions(block);
+            command.positions.clear();
+        }
         let is_in_position = command.positions.iter().all(|position| {
             get_detection(report, position) == SwitchDetection::Position(position.position_index)
         });
@@ -83,7 +98,7 @@ impl Tables {
     }
 
     /// Commands the free positions of `segments`, which an extension takes.
-    pub(crate) fn command_extension(&mut self, segments: &[SegmentId]) {
+    pub(crate) fn command_extension(&mut self, segments: &[SegmentId], judged_at_ms: u64) {
         for &segment in segments {
             let block = self.get_block(segment);
             if !self.switches.is_controlled(block) {
@@ -94,13 +109,19 @@ impl Tables {
             let free_positions = self.list_free_positions(record, segment);
             let is_redundant = match &record.command {
                 Some(command) => free_positions.eq(command.positions.iter().copied()),
-                None => self.shows_positions(record, free_positions, self.batch_time_ms),
+                None => self.shows_positions(record, free_positions, judged_at_ms),
             };
             if !is_redundant {
                 let positions = self.list_free_positions(record, segment).collect();
                 self.issue_switch_command(block, positions);
             }
         }
+    }
+
+    /// Returns the positions of the pending command of `block`, if it has one.
+    pub(crate) fn get_commanded_positions(&self, block: BlockId) -> &[SwitchPosition] {
+        let command = (self.switches.get_record(block)).and_then(|record| record.command.as_ref());
+        command.map_or(&[], |command| &command.positions)
     }
 
     /// Deletes the positions of the pending command of `block`, if it has one.
@@ -181,16 +202,17 @@ impl Tables {
         if self.is_proven(record, segment, judged_at_ms) {
             return false;
         }
-        let is_unconfirmed = self.is_proven(record, segment, self.batch_time_ms)
+        let is_proof_old = self.is_proven(record, segment, self.batch_time_ms);
+        if is_proof_old
             && self.blocks.get_detection(block, self.batch_time_ms) == Detection::Clear
             && !self.trains.is_in_permit(train, block)
-            && self.passages.get_passage(train, block).is_none();
-        if is_unconfirmed {
+            && self.passages.get_passage(train, block).is_none()
+        {
             held_block.detection = Detection::Unknown;
-        } else {
-            held_block.is_stopped = true;
+            return true;
         }
-        is_unconfirmed
+        let has_block_stop = std::mem::replace(&mut held_block.is_stopped, true);
+        is_proof_old && held_block.detection == Detection::Occupied && !has_block_stop
     }
 
     /// Whether `segment`, which is in `block`, needs another position of a clamped switch.

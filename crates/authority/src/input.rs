@@ -61,6 +61,14 @@ pub enum Request {
     Claim { path: Vec<SegmentId>, marks: u64 },
     /// A `Claim` whose ticket delays no other train.
     Wait { path: Vec<SegmentId>, marks: u64 },
+    /// An `Enter` without marks that never deregisters. A released block whose segment is in `unused`
+    /// keeps its passage and stays in the permit.
+    Release {
+        path: Vec<SegmentId>,
+        unused: Vec<SegmentId>,
+    },
+    /// Ends the train's journey, even if it holds nothing in this area.
+    Deregister,
 }
 
 impl Request {
@@ -72,7 +80,9 @@ impl Request {
             | Self::Move { path, .. }
             | Self::Enter { path, .. }
             | Self::Claim { path, .. }
-            | Self::Wait { path, .. } => path,
+            | Self::Wait { path, .. }
+            | Self::Release { path, .. } => path,
+            Self::Deregister => &[],
         }
     }
 
@@ -85,6 +95,16 @@ impl Request {
             | Self::Enter { marks, .. }
             | Self::Claim { marks, .. }
             | Self::Wait { marks, .. } => Some(marks),
+            Self::Release { .. } | Self::Deregister => Some(0),
+        }
+    }
+
+    /// Returns the segments that the request gives back unused.
+    #[inline]
+    pub fn get_unused_segments(&self) -> &[SegmentId] {
+        match self {
+            Self::Release { unused, .. } => unused,
+            _ => &[],
         }
     }
 }
@@ -229,6 +249,12 @@ pub enum Command {
     },
     /// Reads the state of a block's switches.
     ShowSwitches { block: BlockId },
+    /// Deletes a train's on-sight permit outside its path.
+    WithdrawPermit { train: TrainId },
+    /// Deletes a train's passages outside its path.
+    WithdrawPassages { train: TrainId },
+    /// Reads what `ShowTrainDetails` does, and whether a recovery may have restored an outdated path.
+    ShowTrainHolding { train: TrainId },
 }
 
 impl Command {
@@ -254,6 +280,7 @@ impl Command {
                 | Self::ShowRestriction { .. }
                 | Self::ShowTrain { .. }
                 | Self::ShowTrainDetails { .. }
+                | Self::ShowTrainHolding { .. }
                 | Self::ShowSwitches { .. }
                 | Self::ShowBlock { .. }
         )

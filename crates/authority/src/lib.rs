@@ -154,6 +154,9 @@ pub trait Authority: Send {
     /// Executes a train's session opening (rules 2.5 and 23).
     fn open_session(&mut self, train: TrainId) -> TrainReply;
 
+    /// Describes a train to a session opening that continues its session, and so withholds nothing.
+    fn continue_session(&self, train: TrainId) -> TrainReply;
+
     /// Continues under `next` (rule 27), or changes nothing. `next` has no fewer blocks, segments,
     /// trains or dispatchers, and keeps every segment's block. `successions` ascend by `retired`, each
     /// of which exists or is retired incompletely, and all successors are blocks that `next` adds.

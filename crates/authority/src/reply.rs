@@ -44,9 +44,9 @@ pub struct TrainReply {
     pub stop_order: Option<RestrictionId>,
     /// Every block that the train holds, from its rear forward.
     pub authority: Vec<HeldBlock>,
-    /// Bit `i` is set if `authority[i]` is `Unknown` only because the request's reference height
-    /// does not prove its clear report fresh (rule 9). [`Encoding`](crate::Encoding) appends a
-    /// non-zero mask as a trailer.
+    /// Bit `i` is set if `authority[i]` is `Unknown`, or is `Occupied` and stopped, only because the
+    /// request's reference height does not prove a report fresh (rules 9 and 33).
+    /// [`Encoding`](crate::Encoding) appends a non-zero mask as a trailer.
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "is_zero")]
     pub unconfirmed_mask: u64,
@@ -289,6 +289,12 @@ pub enum CommandReply {
     Switches {
         record: crate::SwitchRecord,
         controls_switches: bool,
+    },
+    /// A train's state. `is_confirmed` is false from a recovery that may have lost answers until the
+    /// train's next accepted request, and the train may then be outside its path.
+    TrainHolding {
+        details: TrainDetails,
+        is_confirmed: bool,
     },
 }
 

@@ -59,6 +59,10 @@ pub struct Snapshot {
     pub fences: Vec<Fence>,
     /// The records that are not empty, by ascending block.
     pub switches: Vec<SwitchRecord>,
+    /// The held blocks whose passage and permit a `Release` can keep (rule 29), ascending.
+    pub restorable_blocks: Vec<BlockId>,
+    /// The trains without an accepted request since a recovery that may have lost answers, ascending.
+    pub unconfirmed_trains: Vec<TrainId>,
 }
 
 impl Snapshot {

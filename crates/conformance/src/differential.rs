@@ -160,6 +160,13 @@ impl Run<'_> {
             self.run_monitor(|monitor| monitor.check_opening(train, &reply))?;
             self.coverage.record_train_reply(&reply);
         }
+        if self.generator.draw_bool(0.02) {
+            let train = TrainId(offset);
+            let reply = self.compare(&("session continuation", train), |authority| {
+                authority.continue_session(train)
+            })?;
+            self.run_monitor(|monitor| monitor.check_continuation(train, &reply))?;
+        }
         self.run_reports();
         for _ in 0..self.generator.draw_switch_report_count() {
             self.run_switch_report()?;

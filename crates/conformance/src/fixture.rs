@@ -299,6 +299,15 @@ impl Fixture {
         reply
     }
 
+    /// Returns the reply to an opening that continues the train's session.
+    #[track_caller]
+    pub fn continue_session(&mut self, train: u32) -> TrainReply {
+        self.enter_phase(Phase::Sessions);
+        let reply = self.authority.continue_session(TrainId(train));
+        self.run_monitor(|monitor| monitor.check_continuation(TrainId(train), &reply));
+        reply
+    }
+
     /// Executes a request.
     #[track_caller]
     pub fn send_request_at(

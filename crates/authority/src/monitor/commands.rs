@@ -75,6 +75,8 @@ impl SafetyMonitor {
                 self.withdraw_permit(*train)?;
                 self.withdraw_passages(*train);
             }
+            Command::WithdrawPermit { train } => self.withdraw_permit(*train)?,
+            Command::WithdrawPassages { train } => self.withdraw_passages(*train),
             Command::BeginRemoval { train } => {
                 let record = self.trains.get_mut(train.0 as usize)?;
                 require(record.status == TrainStatus::Active)?;
@@ -136,12 +138,18 @@ impl SafetyMonitor {
         Some(())
     }
 
+    fn remove_restorable_blocks(&mut self, train: TrainId) {
+        (self.restorable_blocks).retain(|block| self.blocks[block.index()].holder != train.0);
+    }
+
     pub(super) fn withdraw_passages(&mut self, train: TrainId) {
+        self.remove_restorable_blocks(train);
         self.passages
             .retain_passages(train, |block| self.blocks[block.index()].holder == train.0);
     }
 
     pub(super) fn withdraw_permit(&mut self, train: TrainId) -> Option<()> {
+        self.remove_restorable_blocks(train);
         let is_held = |block: &BlockId| {
             self.blocks
                 .get(block.index())
@@ -165,7 +173,7 @@ impl SafetyMonitor {
         record.permit.clear();
         for segment in std::mem::take(&mut record.path) {
             let block = self.configuration.layout.segment_block(segment);
-            self.release_block(train, block);
+            self.release_block(train, block, false);
             self.withholdings.remove(&block);
         }
         Some(())

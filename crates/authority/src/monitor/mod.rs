@@ -11,7 +11,7 @@ mod tests;
 mod violation;
 mod withholdings;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -58,6 +58,7 @@ pub struct SafetyMonitor {
     closures: BTreeMap<RestrictionId, Arc<[BlockId]>>,
     closure_counts: HashMap<BlockId, u32>,
     passages: PassageTable,
+    restorable_blocks: BTreeSet<BlockId>,
     withholdings: BTreeMap<BlockId, Withholding>,
     switch_blocks: BTreeMap<BlockId, switches::SwitchBlock>,
     fence_duration_ms: u64,
@@ -96,6 +97,7 @@ impl SafetyMonitor {
             closures: BTreeMap::new(),
             closure_counts: HashMap::default(),
             passages: PassageTable::default(),
+            restorable_blocks: snapshot.restorable_blocks.iter().copied().collect(),
             withholdings: snapshot
                 .withholdings
                 .iter()
@@ -223,7 +225,14 @@ impl SafetyMonitor {
         if !self.passages.iter_passages().eq(&snapshot.passages) {
             return fail("the passages".into());
         }
-        if !self.iter_withholdings().eq(&snapshot.withholdings) {
+        if !self
+            .restorable_blocks
+            .iter()
+            .eq(&snapshot.restorable_blocks)
+        {
+            return fail("the restorable blocks".into());
+        }
+        if !self.matches_withholdings(&snapshot.withholdings) {
             return fail("the withholdings".into());
         }
         if self.fence_duration_ms != snapshot.fence_duration_ms
@@ -269,8 +278,11 @@ impl SafetyMonitor {
         }
     }
 
-    fn release_block(&mut self, train: TrainId, block: BlockId) {
-        self.passages.remove_passage(train, block);
+    fn release_block(&mut self, train: TrainId, block: BlockId, is_unused: bool) {
+        if !(self.restorable_blocks.remove(&block) && is_unused) {
+            self.passages.remove_passage(train, block);
+            (self.trains[train.0 as usize].permit).retain(|&permitted| permitted != block);
+        }
         self.set_switch_lock(block, false);
         self.blocks[block.index()].holder = NO_HOLDER;
         self.release_times_ms.insert(block, self.batch_time_ms);

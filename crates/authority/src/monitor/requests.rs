@@ -41,11 +41,12 @@ impl SafetyMonitor {
 
     /// Checks the reply to a session opening of `train`, which must exist, and withholds its blocks.
     pub fn check_opening(&mut self, train: TrainId, reply: &TrainReply) -> Result<(), Violation> {
-        if reply.outcome != Outcome::Described {
-            return Err(Violation::WrongOutcome { train });
-        }
+        self.check_continuation(train, reply)?;
         for &segment in &self.trains[train.0 as usize].path {
             let block = self.get_block(segment);
+            if !self.may_be_permitted(block) {
+                continue;
+            }
             self.withholdings.insert(
                 block,
                 Withholding {
@@ -55,6 +56,18 @@ impl SafetyMonitor {
                     since_ms: self.batch_time_ms,
                 },
             );
+        }
+        Ok(())
+    }
+
+    /// Checks the reply to an opening that continues the session of `train`, which must exist.
+    pub fn check_continuation(
+        &mut self,
+        train: TrainId,
+        reply: &TrainReply,
+    ) -> Result<(), Violation> {
+        if reply.outcome != Outcome::Described {
+            return Err(Violation::WrongOutcome { train });
         }
         self.check_reply_state(train, self.batch_time_ms, reply)
     }
@@ -89,10 +102,11 @@ impl SafetyMonitor {
             let is_on_sight = ceiling_kmh.is_some()
                 || (detection == Detection::Unknown && record.permit.contains(&block));
             let is_controlled = self.is_controlled(block);
+            let has_mask_bit = reply.is_unconfirmed(index);
             // Only an unconfirmed block can stop a train in place of `is_stopped`.
             let is_proof_unconfirmed = is_controlled
                 && detection == Detection::Clear
-                && reply.unconfirmed_mask.unbounded_shr(index as u32) & 1 == 1
+                && has_mask_bit
                 && ceiling_kmh.is_none()
                 && !record.permit.contains(&block);
             let is_unconfirmed = is_proof_unconfirmed
@@ -114,7 +128,13 @@ impl SafetyMonitor {
             if (held.detection, held.is_on_sight) != (stated_detection, is_on_sight) {
                 return Err(Violation::WrongDetection { train, block });
             }
-            if is_unconfirmed {
+            // A train keeps its earlier permission despite this stop.
+            let is_stop_unconfirmed = has_mask_bit
+                && is_controlled
+                && held.is_stopped
+                && detection == Detection::Occupied
+                && self.may_be_proven(held.segment, self.batch_time_ms);
+            if is_unconfirmed || is_stop_unconfirmed {
                 unconfirmed_mask |= 1_u64.unbounded_shl(index as u32);
             }
             let has_permit_ceiling =
@@ -166,8 +186,13 @@ impl SafetyMonitor {
         let Some((new_path, remainder)) = requested.split_at_checked(authority.len()) else {
             return Err(Violation::WrongAuthority { train });
         };
+        let is_deregistration = match request {
+            Request::Deregister => true,
+            Request::Release { .. } => false,
+            _ => is_registered && requested.is_empty(),
+        };
         // Most requests only renew an authority.
-        if new_path == record.path {
+        if new_path == record.path && !is_deregistration {
             return Ok(());
         }
         if !self.is_connected(requested, !is_move) {
@@ -185,13 +210,22 @@ impl SafetyMonitor {
                 if !path.iter().any(|&held| held == segment || held == reverse) {
                     return Err(Violation::WrongAuthority { train });
                 }
-            } else if matches!(request, Request::Claim { .. } | Request::Wait { .. })
-                || (index == 0 && !is_registration && (is_move || !self.is_entering(segment)))
+            } else if matches!(
+                request,
+                Request::Claim { .. } | Request::Wait { .. } | Request::Release { .. }
+            ) || (index == 0
+                && !is_registration
+                && (is_move || !self.is_entering(segment)))
             {
                 return Err(Violation::WrongAuthority { train });
             } else {
                 self.check_grant(train, segment, judged_at_ms, is_registration)?;
                 self.passages.complete_handover(train, block);
+                let is_on_sight = self.passages.get_passage(train, block).is_some()
+                    || self.trains[train.0 as usize].permit.contains(&block);
+                if is_on_sight && !is_registration {
+                    self.restorable_blocks.insert(block);
+                }
                 self.set_switch_lock(block, is_registration);
             }
             self.blocks[block.index()].holder = train.0;
@@ -205,16 +239,14 @@ impl SafetyMonitor {
                 {
                     return Err(Violation::LostBlock { train, block });
                 }
-                self.release_block(train, block);
-                self.trains[train.0 as usize]
-                    .permit
-                    .retain(|&permitted| permitted != block);
+                let is_unused = request.get_unused_segments().contains(&segment);
+                self.release_block(train, block, is_unused);
             }
         }
         path.clear();
         path.extend_from_slice(new_path);
         let record = &mut self.trains[train.0 as usize];
-        if requested.is_empty() {
+        if is_deregistration {
             record.permit.clear();
             self.passages.retain_passages(train, |_| false);
         }

@@ -124,6 +124,11 @@ impl SafetyMonitor {
         })
     }
 
+    /// Whether the train that holds `block` may have been permitted to move in it.
+    pub(super) fn may_be_permitted(&self, block: BlockId) -> bool {
+        !self.is_controlled(block) || self.switch_blocks.get(&block).is_none_or(|it| it.is_locked)
+    }
+
     pub(super) fn set_switch_lock(&mut self, block: BlockId, is_locked: bool) {
         if self.is_controlled(block) {
             self.switch_blocks.entry(block).or_default().is_locked = is_locked;

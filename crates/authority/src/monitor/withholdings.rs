@@ -17,10 +17,24 @@ impl SafetyMonitor {
     }
 
     /// Iterates over the unexpired withholdings, in snapshot order.
-    pub(super) fn iter_withholdings(&self) -> impl Iterator<Item = &Withholding> {
+    fn iter_withholdings(&self) -> impl Iterator<Item = &Withholding> {
         self.withholdings
             .values()
             .filter(|it| self.is_unexpired(it))
+    }
+
+    /// Whether `actual` has the monitor's withholdings. The monitor does not predict commands, so
+    /// the rules may also withhold a controlled block that no reply has permitted.
+    pub(super) fn matches_withholdings(&self, actual: &[Withholding]) -> bool {
+        let is_covered = |expected: &Withholding| {
+            (actual.binary_search_by_key(&expected.block, |it| it.block)).is_ok_and(|index| {
+                actual[index].train == expected.train && actual[index].since_ms >= expected.since_ms
+            })
+        };
+        self.iter_withholdings().all(is_covered)
+            && (actual.iter()).all(|it| {
+                self.is_controlled(it.block) || self.find_withholding(it.block) == Some(it)
+            })
     }
 
     pub(super) fn find_withholding(&self, block: BlockId) -> Option<&Withholding> {

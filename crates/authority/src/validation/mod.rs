@@ -160,6 +160,16 @@ impl Snapshot {
                 "train={train} has status={status:?} with path={path:?} and permit={permit:?}"
             );
         }
+        require!(
+            (self.restorable_blocks).is_sorted_by(|left, right| left < right)
+                && (self.restorable_blocks.iter()).all(|it| is_held.get(it.index()) == Some(&true)),
+            "restorable_blocks are not held blocks in strictly ascending order"
+        );
+        require!(
+            (self.unconfirmed_trains).is_sorted_by(|left, right| left < right)
+                && (self.unconfirmed_trains.iter()).all(|it| (it.0 as usize) < train_count),
+            "unconfirmed_trains are not existing trains in strictly ascending order"
+        );
         Ok(())
     }
 

@@ -114,6 +114,8 @@ fn describe_order(command: &Command) -> Option<String> {
         Command::PermitOnSight { train, .. } => ("gave an on-sight permit to", train),
         Command::PermitPassage { train, .. } => ("permitted a passage to", train),
         Command::WithdrawOnSight { train } => ("withdrew the permit and passages of", train),
+        Command::WithdrawPermit { train } => ("withdrew the permit of", train),
+        Command::WithdrawPassages { train } => ("withdrew the passages of", train),
         Command::Yield { train, .. } => ("gave a yield order to", train),
         Command::WithdrawYield { train } => ("withdrew the yield order of", train),
         _ => return None,

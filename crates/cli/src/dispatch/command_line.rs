@@ -72,6 +72,12 @@ impl Report<'_> {
                 )
             }
             Command::WithdrawOnSight { train } => format!("withdraw-on-sight {}", train.0),
+            Command::WithdrawPermit { train } => {
+                format!("withdraw the permit of train {}", train.0)
+            }
+            Command::WithdrawPassages { train } => {
+                format!("withdraw the passages of train {}", train.0)
+            }
             Command::BeginRemoval { train } => format!("begin-removal {}", train.0),
             Command::CompleteRemoval { train } => format!("complete-removal {}{serial}", train.0),
             Command::ReinstateTrain { train } => format!("reinstate {}{serial}", train.0),
@@ -117,7 +123,9 @@ impl Report<'_> {
             Command::ListPassages { train } => format!("list-passages {}", train.0),
             Command::ListProposals { .. } => "list-proposals".to_owned(),
             Command::ShowRestriction { id } => format!("show-restriction {}", id.0),
-            Command::ShowTrain { train } | Command::ShowTrainDetails { train } => {
+            Command::ShowTrain { train }
+            | Command::ShowTrainDetails { train }
+            | Command::ShowTrainHolding { train } => {
                 format!("show-train {}", train.0)
             }
             Command::ShowBlock { block } => {

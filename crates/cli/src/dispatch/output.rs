@@ -200,6 +200,8 @@ impl Report<'_> {
                 format!("Applied: {command}."),
                 "It moves once its block is reported clear. `show-switches` tells when it is set."
                     .to_owned(),
+                "Closing the block cancels the move. In a closed block it moves at once or never."
+                    .to_owned(),
             ]
             }
             CommandReply::Applied => vec![format!("Applied: {command}.")],
@@ -266,7 +268,9 @@ impl Report<'_> {
                     .collect()
             }
             CommandReply::Switches { .. } => Vec::new(),
-            CommandReply::TrainDetails(details) => self.describe_train_details(details),
+            CommandReply::TrainDetails(details) | CommandReply::TrainHolding { details, .. } => {
+                self.describe_train_details(details)
+            }
             CommandReply::Block {
                 holder,
                 detection,

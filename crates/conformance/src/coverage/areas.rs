@@ -7,6 +7,12 @@ use crate::model::Model;
 
 pub(super) const SITUATIONS: &[&str] = &[
     "9: unconfirmed block",
+    "26: train in the recalled block with its rear outside",
+    "28: train confirmed",
+    "29: unused block that keeps its passage",
+    "29: unused block that stays in the permit",
+    "29: unused block that is not restorable",
+    "29: deregistration of a train that is not registered",
     "29: entry",
     "29: path with a gap",
     "29: entry that releases every held block",
@@ -32,6 +38,40 @@ impl Coverage {
             return;
         };
         let (old_path, path) = (&before.get_train(train).path, &after.get_train(train).path);
+        for &segment in request.get_unused_segments() {
+            let block = before.get_block(segment);
+            if old_path.contains(&segment) && !after.is_in_path(train, block) {
+                let has_passage = after.find_passage(train, block).is_some();
+                self.count_if(has_passage, "29: unused block that keeps its passage");
+                self.count_if(
+                    after.get_train(train).permit.contains(&block),
+                    "29: unused block that stays in the permit",
+                );
+                self.count_if(
+                    !has_passage && before.find_passage(train, block).is_some(),
+                    "29: unused block that is not restorable",
+                );
+            }
+        }
+        self.count_if(
+            *request == Request::Deregister
+                && old_path.is_empty()
+                && !before.list_passages(train).is_empty(),
+            "29: deregistration of a train that is not registered",
+        );
+        self.count_if(
+            after.find_yield_order(train).is_none()
+                && before.find_yield_order(train).is_some_and(|order| {
+                    path.iter()
+                        .skip(1)
+                        .any(|&it| after.get_block(it) == order.block)
+                }),
+            "26: train in the recalled block with its rear outside",
+        );
+        self.count_if(
+            before.state.unconfirmed_trains != after.state.unconfirmed_trains,
+            "28: train confirmed",
+        );
         let starts_outside = (request.get_path().first())
             .is_some_and(|&it| !before.is_in_path(train, before.get_block(it)));
         if request.get_marks().is_some() && starts_outside {

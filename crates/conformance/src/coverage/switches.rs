@@ -14,6 +14,7 @@ pub(super) const SITUATIONS: &[&str] = &[
     "31: command without positions",
     "31: deferred command whose positions are shown",
     "31: clamp contradicted",
+    "31: movement cancelled in a closure",
     "32: release that cancels a command",
     "32: grant that moves a switch",
     "32: grant that replaces a command",
@@ -22,6 +23,7 @@ pub(super) const SITUATIONS: &[&str] = &[
     "33: proven by a report",
     "33: proven by clamps alone",
     "33: not proven",
+    "33: old proof of an occupied block",
     "33: proof that is too old for the request",
     "34: switch clamped in another position",
 ];
@@ -57,6 +59,10 @@ impl Coverage {
             matches!(reply, SwitchReply::Execute(it) if Some(it) != record.command.as_ref()),
             "31: deferred command whose positions are shown",
         );
+        self.count_if(
+            (earlier.command.as_ref().zip(record.command.as_ref())).is_some_and(|it| it.0 != it.1),
+            "31: movement cancelled in a closure",
+        );
         self.count_if(earlier.clamps != record.clamps, "31: clamp contradicted");
     }
 
@@ -83,7 +89,11 @@ impl Coverage {
                 "32: release that cancels a command",
             );
         }
-        for held in &reply.authority {
+        for (index, held) in reply.authority.iter().enumerate() {
+            self.count_if(
+                reply.is_unconfirmed(index) && held.detection == Detection::Occupied,
+                "33: old proof of an occupied block",
+            );
             let line_speed_kmh = layout.segment_line_speed_kmh(held.segment);
             self.count_if(
                 line_speed_kmh.is_some() && held.speed_limit_kmh == line_speed_kmh,

@@ -40,10 +40,34 @@ impl Generator {
     }
 
     /// Turns most moves into border requests.
-    pub(super) fn convert_move(&mut self, request: Request) -> Request {
+    pub(super) fn convert_move(
+        &mut self,
+        model: &Model,
+        train: TrainId,
+        request: Request,
+    ) -> Request {
         let Request::Move { path, marks } = request else {
             return request;
         };
+        let held_path = &model.get_train(train).path;
+        let is_restorable =
+            |&it: &SegmentId| model.state.restorable_blocks.contains(&model.get_block(it));
+        let restorable_index = held_path.iter().position(is_restorable);
+        if self.draw_bool(if restorable_index.is_some() {
+            0.15
+        } else {
+            0.01
+        }) {
+            let retained_count = restorable_index.unwrap_or(0);
+            let mut unused = held_path.clone();
+            unused.retain(|_| self.draw_bool(0.8));
+            let mut path = self.choose(&[held_path[..retained_count].to_vec(), path]);
+            path.truncate(125 - unused.len());
+            return Request::Release { path, unused };
+        }
+        if path.is_empty() && self.draw_bool(0.3) {
+            return Request::Deregister;
+        }
         match self.draw_below(if self.has_borders { 16 } else { 400 }) {
             0..=8 => Request::Enter { path, marks },
             9..=12 => Request::Claim { path, marks },

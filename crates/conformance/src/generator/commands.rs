@@ -19,7 +19,7 @@ impl Generator {
             },
             timestamp_ms: self.generate_timestamp(model),
             detection_timestamp_ms: self.generate_timestamp(model),
-            wait_s: self.choose(&[0, 0, 0, 0, 0, 0, 1, 7]),
+            wait_s: self.choose(&[0, 0, 0, 0, 0, 0, 0, 0, 1, 2, 3, 7]),
             label_offset_ms: self.choose(&[0, 0, 0, -5_000, 1 << 40]),
         }
     }
@@ -88,6 +88,7 @@ impl Generator {
         if self.is_orderly && self.draw_bool(0.95) {
             return self.choose(&[
                 Command::ShowTrainDetails { train },
+                Command::ShowTrainHolding { train },
                 Command::WithdrawYield { train },
             ]);
         }
@@ -132,7 +133,11 @@ impl Generator {
                 train,
                 blocks: self.generate_permit(model, train),
             },
-            13 => Command::WithdrawOnSight { train },
+            13 => self.choose(&[
+                Command::WithdrawOnSight { train },
+                Command::WithdrawPermit { train },
+                Command::WithdrawPassages { train },
+            ]),
             14..=17 if is_active && self.draw_bool(0.7) => Command::ShowTrain { train },
             14 => Command::BeginRemoval { train },
             15 | 16 => Command::CompleteRemoval { train },
@@ -168,7 +173,10 @@ impl Generator {
             27 => Command::ListRestrictionDetails {
                 first_id: self.choose(&[RestrictionId(0), id]),
             },
-            28 => Command::ShowTrainDetails { train },
+            28 => self.choose(&[
+                Command::ShowTrainDetails { train },
+                Command::ShowTrainHolding { train },
+            ]),
             29 => self.generate_yield(model, train, block),
             30 | 31 => Command::WithdrawYield { train },
             _ => Command::ShowBlock { block },

@@ -10,7 +10,7 @@ use crate::model::Model;
 impl Generator {
     pub fn generate_request(&mut self, model: &Model, train: TrainId) -> Request {
         let request = self.generate_registration_or_move(model, train);
-        self.convert_move(request)
+        self.convert_move(model, train, request)
     }
 
     fn generate_registration_or_move(&mut self, model: &Model, train: TrainId) -> Request {

@@ -1,7 +1,8 @@
 //! Switches, line speeds, controllers' reports and the dispatchers' switch commands.
 
 use vumara_authority::{
-    BlockId, Command, Layout, SwitchDetection, SwitchPosition, SwitchReport, SwitchReportHeader,
+    BlockId, Command, Layout, Restriction, RestrictionId, SwitchDetection, SwitchPosition,
+    SwitchReport, SwitchReportHeader,
 };
 use vumara_layout::{BlockDetails, LinkDetails, Switch};
 
@@ -129,7 +130,13 @@ impl Generator {
         };
         let switch_index = self.choose(&[0, 0, 0, 1, 1, 2]);
         let position_index = self.choose(&[0, 0, 0, 1, 1, 1, 2]);
-        match self.draw_below(6) {
+        match self.draw_below(7) {
+            6 => Command::Impose {
+                id: RestrictionId(self.draw_below(self.restriction_id_count)),
+                restriction: Restriction::Closure {
+                    blocks: vec![block],
+                },
+            },
             0 => Command::ShowSwitches { block },
             1 | 2 => Command::MoveSwitch {
                 block,

@@ -101,6 +101,7 @@ impl Model {
             | Command::ShowRestriction { .. }
             | Command::ShowTrain { .. }
             | Command::ShowTrainDetails { .. }
+            | Command::ShowTrainHolding { .. }
             | Command::ShowSwitches { .. }
             | Command::ShowBlock { .. } => true,
             _ => false,

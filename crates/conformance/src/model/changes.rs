@@ -223,7 +223,10 @@ impl Model {
         if !recovery.may_have_lost_answers {
             return;
         }
-        for train in (0..self.configuration.train_count).map(TrainId) {
+        let trains = (0..self.configuration.train_count).map(TrainId);
+        self.state.unconfirmed_trains =
+            Vec::from_iter((trains.clone()).filter(|&it| !self.get_train(it).path.is_empty()));
+        for train in trains {
             self.withdraw_on_sight(train);
             let passages = self.list_passages(train).into_iter().map(|it| it.block);
             let blocks = BTreeSet::from_iter(passages.chain(self.get_train(train).permit.clone()));

@@ -1,8 +1,8 @@
 //! Rules 23 and 26.
 
 use vumara_authority::{
-    BlockId, CommandRefusal as Refusal, Report, SegmentId, TrainId, TrainStatus, Withholding,
-    YieldOrder,
+    BlockId, CommandRefusal as Refusal, Detection, Report, SegmentId, TrainId, TrainStatus,
+    Withholding, YieldOrder,
 };
 
 use super::{Model, refuse_if};
@@ -28,6 +28,9 @@ impl Model {
     pub(super) fn withhold_path(&mut self, train: TrainId) {
         for segment in self.get_train(train).path.clone() {
             let (block, since_ms) = (self.get_block(segment), self.state.batch_time_ms);
+            if (self.get_switch_record(block).command).is_some_and(|it| !it.positions.is_empty()) {
+                continue;
+            }
             self.state.withholdings.retain(|it| it.block != block);
             self.state.withholdings.push(Withholding {
                 block,
@@ -69,6 +72,22 @@ impl Model {
             .iter()
             .copied()
             .find(|order| order.train == train)
+    }
+
+    /// Whether detection shows `train`, which holds exactly `blocks`, in the block of its yield order.
+    pub(super) fn has_run_into_yielded_block(&self, train: TrainId, blocks: &[BlockId]) -> bool {
+        let order = self.find_yield_order(train);
+        let Some(index) = order.and_then(|order| blocks.iter().position(|&it| it == order.block))
+        else {
+            return false;
+        };
+        let is_clear = |index: usize| self.get_detection(blocks[index], 0) == Detection::Clear;
+        let shows_train = |&block: &BlockId| {
+            self.get_detection(block, 0) == Detection::Occupied
+                && self.find_passage(train, block).is_none()
+        };
+        !is_clear(index)
+            && (index == 0 || (!is_clear(index - 1) && blocks[index..].iter().any(shows_train)))
     }
 
     pub(super) fn check_yield_order(&self, order: YieldOrder) -> Result<(), Refusal> {

@@ -164,6 +164,9 @@ impl Model {
             Command::WithSerial { .. } => unreachable!("a wrapped command has no serial"),
             Command::WithdrawOnSight { train }
             | Command::WithdrawYield { train }
+            | Command::WithdrawPermit { train }
+            | Command::WithdrawPassages { train }
+            | Command::ShowTrainHolding { train }
             | Command::ShowTrainDetails { train }
             | Command::ShowTrain { train }
             | Command::ListPassages { train } => {
@@ -297,6 +300,13 @@ impl Model {
             self.redirect_stop(restriction)?,
             reason,
         );
+        if let Restriction::Closure { blocks } = restriction {
+            for &block in blocks {
+                if self.find_path_holder(block).is_none() {
+                    self.cancel_movements(block);
+                }
+            }
+        }
         let summary = self.summarize_restriction(header, self.find_restriction(id)?);
         let removed_blocks = self.list_removed_blocks(restriction);
         Ok(match removed_blocks.is_empty() {
@@ -308,8 +318,14 @@ impl Model {
         })
     }
 
+    /// Withdraws the permit of `train`, and adds `blocks` to it.
+    fn replace_permit(&mut self, train: TrainId, blocks: &[BlockId]) {
+        self.remove_restorable_blocks(train);
+        self.get_train_mut(train).permit = self.compute_permit(train, blocks);
+    }
+
     pub(super) fn withdraw_on_sight(&mut self, train: TrainId) {
-        self.get_train_mut(train).permit = self.compute_permit(train, &[]);
+        self.replace_permit(train, &[]);
         self.withdraw_passages(train);
     }
 
@@ -338,9 +354,9 @@ impl Model {
                     passage.closure.take_if(|closure| *closure == id);
                 }
             }
-            Command::PermitOnSight { train, ref blocks } => {
-                self.get_train_mut(train).permit = self.compute_permit(train, blocks)
-            }
+            Command::PermitOnSight { train, ref blocks } => self.replace_permit(train, blocks),
+            Command::WithdrawPermit { train } => self.replace_permit(train, &[]),
+            Command::WithdrawPassages { train } => self.withdraw_passages(train),
             Command::WithdrawOnSight { train } => self.withdraw_on_sight(train),
             Command::MoveSwitch {
                 block,
@@ -351,7 +367,7 @@ impl Model {
                     switch_index,
                     position_index,
                 };
-                self.issue_switch_command(block, vec![position]);
+                self.move_switch(block, position);
             }
             Command::ClampSwitch {
                 block,

@@ -113,11 +113,18 @@ impl Authority for Model {
         let outcome = self
             .execute_request(train, lead_ms, request)
             .map_or_else(Outcome::Refused, Outcome::Accepted);
+        if matches!(outcome, Outcome::Accepted(_)) {
+            self.state.unconfirmed_trains.retain(|&it| it != train);
+        }
         self.build_reply(train, lead_ms, outcome)
     }
 
     fn open_session(&mut self, train: TrainId) -> TrainReply {
         self.withhold_path(train);
+        self.continue_session(train)
+    }
+
+    fn continue_session(&self, train: TrainId) -> TrainReply {
         let mut reply = self.build_reply(train, 0, Outcome::Described);
         for held in &mut reply.authority {
             if held.detection == Detection::Clear {
@@ -191,7 +198,7 @@ impl Model {
         (self.get_train(train).path.iter()).any(|&segment| self.get_block(segment) == block)
     }
 
-    fn find_path_holder(&self, block: BlockId) -> Option<TrainId> {
+    pub fn find_path_holder(&self, block: BlockId) -> Option<TrainId> {
         (0..self.configuration.train_count)
             .map(TrainId)
             .find(|&train| self.is_in_path(train, block))
@@ -247,17 +254,27 @@ impl Model {
 
     /// Gives `train` the path `new_path`, and releases its other blocks (rule 6).
     fn replace_path(&mut self, train: TrainId, new_path: &[SegmentId]) {
+        self.replace_path_with_unused(train, new_path, &[]);
+    }
+
+    fn replace_path_with_unused(
+        &mut self,
+        train: TrainId,
+        new_path: &[SegmentId],
+        unused: &[SegmentId],
+    ) {
         for segment in std::mem::replace(&mut self.get_train_mut(train).path, new_path.to_vec()) {
             let block = self.get_block(segment);
             if new_path
                 .iter()
                 .all(|&retained| self.get_block(retained) != block)
             {
-                self.get_train_mut(train)
-                    .permit
-                    .retain(|&permitted| permitted != block);
-                (self.state.passages)
-                    .retain(|passage| (passage.train, passage.block) != (train, block));
+                if !(unused.contains(&segment) && self.state.restorable_blocks.contains(&block)) {
+                    (self.get_train_mut(train).permit).retain(|&permitted| permitted != block);
+                    (self.state.passages)
+                        .retain(|passage| (passage.train, passage.block) != (train, block));
+                }
+                self.state.restorable_blocks.retain(|&it| it != block);
                 let releases = &mut self.state.releases;
                 releases.retain(|release| release.block != block);
                 releases.push(Release {

@@ -81,7 +81,24 @@ impl Model {
         passages.sort_by_key(get_key);
     }
 
+    /// Rule 29, as an extension of `train` takes `block`.
+    pub(super) fn record_restorable_block(&mut self, train: TrainId, block: BlockId) {
+        if self.find_passage(train, block).is_some()
+            || self.get_train(train).permit.contains(&block)
+        {
+            self.state.restorable_blocks.push(block);
+            self.state.restorable_blocks.sort();
+        }
+    }
+
+    pub(super) fn remove_restorable_blocks(&mut self, train: TrainId) {
+        let mut blocks = std::mem::take(&mut self.state.restorable_blocks);
+        blocks.retain(|&block| !self.is_in_path(train, block));
+        self.state.restorable_blocks = blocks;
+    }
+
     pub(super) fn withdraw_passages(&mut self, train: TrainId) {
+        self.remove_restorable_blocks(train);
         let mut passages = std::mem::take(&mut self.state.passages);
         passages.retain(|passage| passage.train != train || self.is_in_path(train, passage.block));
         self.state.passages = passages;

@@ -70,6 +70,10 @@ impl Model {
             Command::ShowTrainDetails { train } => {
                 CommandReply::TrainDetails(self.describe_train(train))
             }
+            Command::ShowTrainHolding { train } => CommandReply::TrainHolding {
+                details: self.describe_train(train),
+                is_confirmed: !self.state.unconfirmed_trains.contains(&train),
+            },
             Command::ShowBlock { block } => CommandReply::Block {
                 holder: self.find_holder(block),
                 detection: self.get_queried_detection(header, block),

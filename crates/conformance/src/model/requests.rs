@@ -78,16 +78,22 @@ impl Model {
                     .iter()
                     .for_each(|&block| self.record_grant(train, block, 0));
             }
-            _ if path.is_empty() && record.path.is_empty() => self.replace_ticket(train, None),
-            _ if path.is_empty() => {
-                self.replace_path(train, &[]);
-                self.get_train_mut(train).permit.clear();
-                self.withdraw_passages(train);
-                self.leave_queue(train);
+            Request::Release { unused, .. } if path.is_empty() => {
+                self.replace_path_with_unused(train, &[], unused);
+                self.replace_ticket(train, None);
             }
+            Request::Deregister => self.deregister_train(train),
+            _ if path.is_empty() && record.path.is_empty() => self.replace_ticket(train, None),
+            _ if path.is_empty() => self.deregister_train(train),
             _ => return self.move_train(train, lead_ms, request, &blocks),
         }
         Ok(AuthorityEnd::PathEnd)
+    }
+
+    fn deregister_train(&mut self, train: TrainId) {
+        self.replace_path(train, &[]);
+        self.withdraw_on_sight(train);
+        self.leave_queue(train);
     }
 
     fn check_registration(&self, train: TrainId, segment: SegmentId) -> Result<(), Refusal> {
@@ -138,13 +144,13 @@ impl Model {
             },
             |index| Refusal::SegmentMismatch { index },
         )?;
-        self.replace_path(train, &path[..retained_count]);
-        let is_before_border =
-            starts_at_border && self.get_detection(blocks[0], 0) == Detection::Clear;
-        if retained_count > 0 && !is_before_border {
-            self.state
-                .yield_orders
-                .retain(|order| (order.train, order.block) != (train, blocks[0]));
+        self.replace_path_with_unused(
+            train,
+            &path[..retained_count],
+            request.get_unused_segments(),
+        );
+        if self.has_run_into_yielded_block(train, &blocks[..retained_count]) {
+            self.state.yield_orders.retain(|order| order.train != train);
         }
         if let Some(order) = self.find_yield_order(train)
             && self.is_in_path(train, order.block)
@@ -203,7 +209,9 @@ impl Model {
         self.replace_path(train, &path[..granted_end]);
         (retained_count..granted_end)
             .for_each(|index| self.record_grant(train, blocks[index], get_rank(index)));
-        (path[retained_count..granted_end].iter()).for_each(|&it| self.set_route(it));
+        (path[retained_count..granted_end].iter()).for_each(|&it| self.set_route(it, lead_ms));
+        (blocks[retained_count..granted_end].iter())
+            .for_each(|&it| self.record_restorable_block(train, it));
         let ticket = obstruction.and_then(|(index, obstacle)| {
             let segments = &path[granted_end..=(index..path.len()).find(is_marked)?];
             let continued = continued.filter(|_| granted_end == retained_count);
@@ -354,8 +362,15 @@ impl Model {
             authority: record.path.iter().map(describe_segment).collect(),
             unconfirmed_mask: (record.path.iter().rev()).fold(0, |mask, &segment| {
                 let block = self.get_block(segment);
-                let is_unconfirmed = get_stated_detection(segment) == Detection::Unknown
-                    && self.get_detection(block, 0) == Detection::Clear;
+                let is_unconfirmed = match self.get_detection(block, 0) {
+                    Detection::Clear => get_stated_detection(segment) == Detection::Unknown,
+                    Detection::Occupied => {
+                        self.is_proven(segment, 0)
+                            && !self.is_proven(segment, lead_ms)
+                            && !self.is_stopped(block)
+                    }
+                    Detection::Unknown => false,
+                };
                 mask << 1 | u64::from(is_unconfirmed)
             }),
         }

@@ -45,7 +45,7 @@ impl Model {
     ) -> Result<(), Refusal> {
         let creation = find_creation(&self.state, command);
         let is_newer = |creation: Creation| {
-            let margin_ms = match creation.is_reused && header.wait_s > 0 {
+            let margin_ms = match header.wait_s > 2 || (creation.is_reused && header.wait_s > 0) {
                 true => 1000 * (u64::from(header.wait_s) + 2),
                 false => 0,
             };

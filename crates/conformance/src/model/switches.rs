@@ -55,12 +55,22 @@ impl Model {
         });
     }
 
-    pub(super) fn issue_switch_command(&mut self, block: BlockId, positions: Vec<SwitchPosition>) {
+    fn issue_switch_command(&mut self, block: BlockId, positions: Vec<SwitchPosition>) {
         let serial = self.issue_creation(None, false).serial;
         self.store_switch_record(SwitchRecord {
             command: Some(SwitchCommand { serial, positions }),
             ..self.get_switch_record(block)
         });
+    }
+
+    /// The effect of `MoveSwitch`.
+    pub(super) fn move_switch(&mut self, block: BlockId, position: SwitchPosition) {
+        let pending = self.get_switch_record(block).command;
+        let mut positions = pending.map(|it| it.positions).unwrap_or_default();
+        positions.retain(|it| it.switch_index != position.switch_index);
+        positions.push(position);
+        positions.sort();
+        self.issue_switch_command(block, positions);
     }
 
     /// The needed positions of `segment`, each with the position of its switch's clamp.
@@ -80,26 +90,36 @@ impl Model {
             .any(|(needed, clamp)| clamp.is_some_and(|it| it != needed.position_index))
     }
 
-    /// Rule 32, as an extension takes `segment`.
-    pub(super) fn set_route(&mut self, segment: SegmentId) {
+    /// Rule 32, as an extension that is judged `lead_ms` after the batch time takes `segment`.
+    pub(super) fn set_route(&mut self, segment: SegmentId, lead_ms: u64) {
         let (block, positions) = (self.get_block(segment), self.list_free_needs(segment));
         let record = self.get_switch_record(block);
         let is_set = match &record.command {
             Some(command) => command.positions == positions,
-            None => (record.observation).is_some_and(|it| shows_positions(&it, &positions)),
+            None => self.is_detected(segment, lead_ms),
         };
         if self.is_controlled(block) && !is_set {
             self.issue_switch_command(block, positions);
         }
     }
 
-    /// Rule 32, as `block` is released or a registration takes it.
+    /// Rule 32, as `block` is released or closed, or a registration takes it.
     pub(super) fn cancel_movements(&mut self, block: BlockId) {
         let mut record = self.get_switch_record(block);
         if let Some(command) = &mut record.command {
             command.positions.clear();
             self.store_switch_record(record);
         }
+    }
+
+    /// Whether an observation that is fresh `lead_ms` after the batch time shows each free position.
+    fn is_detected(&self, segment: SegmentId, lead_ms: u64) -> bool {
+        let record = self.get_switch_record(self.get_block(segment));
+        record.observation.is_some_and(|it| {
+            (self.state.batch_time_ms - it.date_ms).saturating_add(lead_ms)
+                <= self.configuration.parameters.report_max_age_ms
+                && shows_positions(&it, &self.list_free_needs(segment))
+        })
     }
 
     /// Rule 33, judged `lead_ms` after the batch time.
@@ -114,15 +134,11 @@ impl Model {
                 .and_then(|it| find_detected_position(it, needed.switch_index));
             clamp.is_some() && detected.is_some_and(|it| it != needed.position_index)
         });
-        let is_detected = record.observation.as_ref().is_some_and(|it| {
-            (self.state.batch_time_ms - it.date_ms).saturating_add(lead_ms)
-                <= self.configuration.parameters.report_max_age_ms
-                && shows_positions(it, &self.list_free_needs(segment))
-        });
         let switch_count = self.configuration.layout.block_switches(block).len();
         !self.is_clamped_otherwise(segment)
             && !is_contradicted
-            && (record.clamps.len() == switch_count || (record.command.is_none() && is_detected))
+            && (record.clamps.len() == switch_count
+                || (record.command.is_none() && self.is_detected(segment, lead_ms)))
     }
 
     pub(super) fn execute_switch_report(
@@ -144,6 +160,7 @@ impl Model {
             );
         let lead_ms = header.timestamp_ms.saturating_sub(time_ms);
         let mut record = self.get_switch_record(block);
+        let was_silent = record.observation.is_none();
         record.observation = (is_matching
             && lead_ms <= self.configuration.parameters.report_max_lead_ms)
             .then(|| SwitchObservation {
@@ -159,8 +176,18 @@ impl Model {
                 || is_shown(it)
                 || !matches!(get_detection(it), SwitchDetection::Position(_))
         });
-        self.store_switch_record(record.clone());
         let is_trailed = |it: &SwitchPosition| get_detection(it) == SwitchDetection::Trailed;
+        if let Some(command) = &mut record.command
+            && is_matching
+            && self.find_closure(block, None).is_some()
+            && self.find_path_holder(block).is_none()
+            && (was_silent
+                || self.get_detection(block, 0) != Detection::Clear
+                || command.positions.iter().any(is_trailed))
+        {
+            command.positions.clear();
+        }
+        self.store_switch_record(record.clone());
         match record.command {
             _ if !is_matching => SwitchReply::Mismatch,
             None => SwitchReply::Idle,

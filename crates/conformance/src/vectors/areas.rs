@@ -8,7 +8,9 @@ use vumara_authority::{
 };
 
 use super::{close_blocks, lift_restriction, obstruct, obstruct_by_train, permit_on_sight};
-use crate::fixture::{Fixture, Subject, add_borders, assert_reply, build_move, build_path};
+use crate::fixture::{
+    Fixture, Subject, add_borders, assert_reply, build_blocks, build_move, build_path,
+};
 
 /// Starts with two lines, of blocks 0 to 2 and 3 to 5. Only the end of block 5 is no border.
 fn start_area(subject: Subject) -> Fixture {
@@ -186,6 +188,136 @@ pub fn dispatchers_direct_a_train_that_waits_at_a_border(subject: Subject) {
     fixture.report([0], Occupied);
     expect_end(&mut fixture, 0, &request, PathEnd, &[0, 2]);
     assert_eq!(fixture.export_snapshot().yield_orders, []);
+}
+
+fn build_release(segments: &[u32], unused: &[u32]) -> Request {
+    Request::Release {
+        path: build_path(segments),
+        unused: build_path(unused),
+    }
+}
+
+fn build_passage(blocks: impl IntoIterator<Item = u32>) -> Command {
+    Command::PermitPassage {
+        train: TrainId(0),
+        blocks: build_blocks(blocks),
+        speed_kmh: 20,
+        closure: None,
+        giver: None,
+    }
+}
+
+/// Returns the permit of train 0, and the blocks of all passages.
+fn list_on_sight_blocks(fixture: &Fixture) -> [Vec<u32>; 2] {
+    let snapshot = fixture.export_snapshot();
+    [
+        Vec::from_iter(snapshot.trains[0].permit.iter().map(|it| it.0)),
+        Vec::from_iter(snapshot.passages.iter().map(|it| it.block.0)),
+    ]
+}
+
+/// Starts with train 0 waiting at the border, with a permit for block 1 and a passage on block 2.
+fn start_with_on_sight_orders(subject: Subject) -> Fixture {
+    let mut fixture = start_area(subject);
+    fixture.report([1], Disturbed);
+    fixture.report([2], Occupied);
+    let unknown = obstruct(1, Obstacle::Unknown);
+    expect_end(&mut fixture, 0, &build_entry(&[0, 2, 4]), unknown, &[]);
+    fixture.confirm_command(&permit_on_sight(0, [1]));
+    fixture.confirm_command(&build_passage([2]));
+    fixture
+}
+
+/// Makes train 0 yield block 0 to train 1, and train 1 yield block 5 to train 0.
+fn impose_yield_orders(fixture: &mut Fixture) {
+    fixture.register(1, &[6]);
+    for (train, block, leader) in [(0, 0, 1), (1, 5, 0)] {
+        let order = Command::Yield {
+            train: TrainId(train),
+            block: BlockId(block),
+            leader: Some(TrainId(leader)),
+        };
+        fixture.expect_applied(0, &order);
+    }
+}
+
+/// Rule 29: nothing of a journey admits a later one.
+pub fn deregistration_needs_no_held_block(subject: Subject) {
+    let mut fixture = start_with_on_sight_orders(subject);
+    impose_yield_orders(&mut fixture);
+    expect_end(&mut fixture, 0, &Request::Deregister, PathEnd, &[]);
+    let snapshot = fixture.export_snapshot();
+    assert_eq!((snapshot.yield_orders, snapshot.tickets), (vec![], vec![]));
+    assert_eq!(list_on_sight_blocks(&fixture), [[0; 0]; 2]);
+    expect_end(&mut fixture, 1, &Request::Deregister, PathEnd, &[]);
+}
+
+/// Rule 29: obeying a recall ends no order.
+pub fn release_keeps_orders_and_unused_passages(subject: Subject) {
+    let mut fixture = start_with_on_sight_orders(subject);
+    expect_end(&mut fixture, 0, &build_entry(&[0]), PathEnd, &[0]);
+    let request = build_release(&[0, 2], &[]);
+    expect_end(&mut fixture, 0, &request, AuthorityEnd::Unmarked, &[0]);
+    impose_yield_orders(&mut fixture);
+    expect_end(&mut fixture, 0, &build_release(&[], &[]), PathEnd, &[]);
+    assert_eq!(fixture.export_snapshot().yield_orders.len(), 2);
+    assert_eq!(list_on_sight_blocks(&fixture), [[1], [2]]);
+    expect_end(
+        &mut fixture,
+        0,
+        &build_entry(&[0]),
+        obstruct_by_train(0, 1),
+        &[],
+    );
+}
+
+/// Rule 29: a failed attempt consumes nothing, and revives nothing.
+pub fn unused_block_keeps_its_passage_unless_withdrawn(subject: Subject) {
+    let (train, path) = (TrainId(0), [0, 2, 4]);
+    for (withdrawal, unused, expected) in [
+        (None, &[2, 4][..], [&[1][..], &[2]]),
+        (None, &[4], [&[], &[2]]),
+        (None, &[2, 5], [&[1], &[]]),
+        (Some(Command::WithdrawPermit { train }), &[2, 4], [&[], &[]]),
+        (
+            Some(Command::WithdrawPassages { train }),
+            &[2, 4],
+            [&[], &[]],
+        ),
+    ] {
+        for retained in [&[][..], &[0]] {
+            let mut fixture = start_with_on_sight_orders(subject);
+            expect_end(&mut fixture, 0, &build_entry(&path), PathEnd, &path);
+            withdrawal
+                .iter()
+                .for_each(|it| fixture.expect_applied(0, it));
+            expect_end(
+                &mut fixture,
+                0,
+                &build_release(retained, unused),
+                PathEnd,
+                retained,
+            );
+            assert_eq!(list_on_sight_blocks(&fixture), expected);
+        }
+    }
+    let mut fixture = start_with_on_sight_orders(subject);
+    fixture.register(0, &[4]);
+    expect_end(&mut fixture, 0, &build_release(&[], &[4]), PathEnd, &[]);
+    assert_eq!(list_on_sight_blocks(&fixture), [&[1][..], &[]]);
+}
+
+/// Rules 16 and 20.
+pub fn permit_and_passages_are_withdrawn_separately(subject: Subject) {
+    let train = TrainId(0);
+    for (withdrawal, expected) in [
+        (Command::WithdrawPermit { train }, [&[][..], &[2]]),
+        (Command::WithdrawPassages { train }, [&[1], &[]]),
+    ] {
+        let mut fixture = start_with_on_sight_orders(subject);
+        fixture.expect_applied(2, &withdrawal);
+        assert_eq!(list_on_sight_blocks(&fixture), expected);
+    }
 }
 
 /// Rule 30.

@@ -231,6 +231,48 @@ pub fn recovery_stops_all_trains(subject: Subject) {
     }
 }
 
+/// Rule 28: the train may have left a path that a recovery restores.
+pub fn recovered_path_is_unconfirmed_until_an_accepted_request(subject: Subject) {
+    let is_confirmed = |fixture: &mut Fixture, train| match fixture.send_command(
+        0,
+        &Command::ShowTrainHolding {
+            train: TrainId(train),
+        },
+    ) {
+        CommandReply::TrainHolding { is_confirmed, .. } => is_confirmed,
+        reply => panic!("expected TrainHolding, got reply={reply:?}"),
+    };
+    for may_have_lost_answers in [false, true] {
+        let mut fixture = subject.start_line();
+        fixture.apply_recovery(Recovery {
+            epoch: 1,
+            may_have_lost_answers,
+            fence_duration_ms: 0,
+        });
+        fixture.open_session(0);
+        fixture.expect_request_refusal(0, &build_move(&[8]), RequestRefusal::FirstBlockNotHeld);
+        assert_eq!(is_confirmed(&mut fixture, 0), !may_have_lost_answers);
+        assert!(is_confirmed(&mut fixture, 1));
+        fixture.expect_grant(0, &[0]);
+        assert!(is_confirmed(&mut fixture, 0));
+    }
+}
+
+/// Rule 23: a continuation neither adds a withholding nor ends or prolongs one.
+pub fn continued_session_withholds_nothing(subject: Subject) {
+    let mut fixture = subject.start_line();
+    fixture.open_session(0);
+    fixture.expect_grant(0, &[0, 2]);
+    fixture.advance_time(1);
+    let before = fixture.export_snapshot();
+    let reply = fixture.continue_session(0);
+    assert_eq!(
+        (before.withholdings.len(), &before),
+        (1, &fixture.export_snapshot())
+    );
+    assert_eq!(reply, fixture.open_session(0));
+}
+
 /// Rule 28: an earlier epoch may permit a block until its sensor has been in this one for the duration.
 pub fn recovery_fences_each_block_from_its_first_report(subject: Subject) {
     let mut fixture = subject.start_line();

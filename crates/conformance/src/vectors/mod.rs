@@ -108,6 +108,7 @@ macro_rules! for_all_vectors {
             passage_has_the_specified_bytes
             serial_names_one_object
             command_without_a_serial_needs_an_older_object
+            stalled_command_applies_to_no_later_object
             outage_expires_proposals
             released_block_goes_to_the_oldest_ticket
             ticket_lapses_unless_it_is_renewed
@@ -116,6 +117,10 @@ macro_rules! for_all_vectors {
             path_leaves_and_returns_at_borders
             claim_delays_later_trains_and_wait_does_not
             dispatchers_direct_a_train_that_waits_at_a_border
+            deregistration_needs_no_held_block
+            release_keeps_orders_and_unused_passages
+            unused_block_keeps_its_passage_unless_withdrawn
+            permit_and_passages_are_withdrawn_separately
             guest_only_queries_stops_and_lifts_its_own_stops
             overtaken_train_claims_its_free_blocks
             claim_expires_behind_a_parked_train
@@ -127,12 +132,15 @@ macro_rules! for_all_vectors {
             claim_does_not_apply_to_an_awaited_leader
             yield_order_puts_the_leader_first
             only_the_train_releases_a_recalled_block
+            recall_ends_when_the_front_enters_the_block
             session_opening_withholds_the_held_blocks
+            continued_session_withholds_nothing
             closure_on_occupied_track_is_not_in_force
             change_retires_only_protected_blocks
             change_limits_inherited_blocks
             stop_order_follows_successions
             recovery_stops_all_trains
+            recovered_path_is_unconfirmed_until_an_accepted_request
             recovery_fences_each_block_from_its_first_report
             reply_has_the_line_speed
             train_is_permitted_once_its_switch_is_proven
@@ -140,6 +148,12 @@ macro_rules! for_all_vectors {
             command_waits_for_a_vacant_block
             registration_cancels_a_movement
             old_proof_is_unconfirmed
+            old_proof_of_an_occupied_block_is_an_unconfirmed_stop
+            old_observation_suppresses_no_command
+            block_that_awaits_its_command_is_not_withheld
+            second_move_keeps_the_deferred_one
+            closure_cancels_a_deferred_move
+            move_in_a_closure_is_never_deferred_for_a_repair
             clamp_replaces_the_detection
             control_begins_without_a_movement
             controller_is_no_second_dispatcher

@@ -1,6 +1,6 @@
 //! Rules 25 and 26, and the stops of rule 7.
 
-use vumara_authority::SensorState::Clear;
+use vumara_authority::SensorState::{Clear, Disturbed, Occupied};
 use vumara_authority::{
     AuthorityEnd, BlockId, Command, CommandRefusal as Refusal, CommandReply, Layout, Obstacle,
     Outcome, Request, Restriction, TrainId,
@@ -303,6 +303,48 @@ pub fn only_the_train_releases_a_recalled_block(subject: Subject) {
     fixture.expect_applied(1, &Command::WithdrawYield { train: TrainId(0) });
     fixture.expect_grant(0, &[0, 2]);
     fixture.expect_applied(0, &build_yield(0, 1, None));
+    // A client keeps one block of an area that has stopped the train, which need not be in it.
+    fixture.expect_move(0, &[2, 4], 1, obstruct_by_train(1, u32::MAX));
+    fixture.report([1], Disturbed);
     fixture.expect_grant(0, &[2, 4]);
     assert_eq!(fixture.export_snapshot().yield_orders, []);
+}
+
+/// Rule 26: the rear of a long train cannot reach the block without an extension.
+pub fn recall_ends_when_the_front_enters_the_block(subject: Subject) {
+    for (states, has_passage, has_entered) in [
+        ([Occupied, Occupied, Clear], false, true),
+        ([Disturbed, Occupied, Clear], false, true),
+        ([Occupied, Disturbed, Occupied], false, true),
+        ([Occupied, Occupied, Occupied], true, true),
+        ([Occupied, Occupied, Clear], true, false),
+        ([Occupied, Disturbed, Clear], false, false),
+        ([Occupied, Clear, Occupied], false, false),
+        ([Clear, Occupied, Occupied], false, false),
+    ] {
+        let mut fixture = subject.start_line();
+        fixture.expect_grant(0, &[0, 2, 4, 6]);
+        if has_passage {
+            fixture.confirm_command(&Command::PermitPassage {
+                train: TrainId(0),
+                blocks: vec![BlockId(2)],
+                speed_kmh: 20,
+                closure: None,
+                giver: None,
+            });
+        }
+        fixture.expect_applied(0, &build_yield(0, 2, None));
+        (1..)
+            .zip(states)
+            .for_each(|(block, state)| fixture.report([block], state));
+        let path = [0, 2, 4, 6, 8];
+        match has_entered {
+            true => fixture.expect_grant(0, &path),
+            false => fixture.expect_move(0, &path, 4, obstruct_by_train(2, u32::MAX)),
+        };
+        assert_eq!(
+            fixture.export_snapshot().yield_orders.is_empty(),
+            has_entered
+        );
+    }
 }

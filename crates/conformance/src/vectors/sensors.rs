@@ -170,7 +170,7 @@ pub fn snapshot_has_the_specified_bytes(subject: Subject) {
         &[0; 3 * 4 + 8],
         &[0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0],
         &[0; 6 * 4 + 8],
-        &[0; 8 + 2 * 4],
+        &[0; 8 + 4 * 4],
     ];
     assert_eq!(fixture.export_snapshot().encode(), expected.concat());
 }

@@ -68,7 +68,7 @@ pub fn command_without_a_serial_needs_an_older_object(subject: Subject) {
         lift_restriction(1),
         CommandReply::Refused(Refusal::UnknownRestriction),
     );
-    for (wait_s, margin_ms) in [(7, 0), (0, 0), (1, 3_000), (7, 9_000)] {
+    for (wait_s, margin_ms) in [(2, 0), (0, 0), (1, 3_000), (7, 9_000)] {
         fixture.impose_restriction(1, Restriction::StopAll);
         fixture.advance_time(margin_ms);
         assert_eq!(send_from_new_session(&mut fixture, wait_s, &lift), refusal);
@@ -85,6 +85,25 @@ pub fn command_without_a_serial_needs_an_older_object(subject: Subject) {
         fixture.send_command_with(&own_header, &lift),
         CommandReply::Applied
     );
+}
+
+/// Rule 24: a wait of over 2 s counts for an identifier that was never used.
+pub fn stalled_command_applies_to_no_later_object(subject: Subject) {
+    let mut fixture = subject.start_line();
+    for (id, wait_s, margin_ms) in [(1, 3, 5_000), (2, 7, 9_000)] {
+        fixture.impose_restriction(id, Restriction::StopAll);
+        fixture.advance_time(margin_ms);
+        let (lift, refusal) = (
+            lift_restriction(id),
+            CommandReply::Refused(Refusal::UnknownRestriction),
+        );
+        assert_eq!(send_from_new_session(&mut fixture, wait_s, &lift), refusal);
+        fixture.advance_time(1);
+        assert_eq!(
+            send_from_new_session(&mut fixture, wait_s, &lift),
+            CommandReply::Applied
+        );
+    }
 }
 
 /// Rule 19: an outage expires proposals and delayed confirmations, but no stop.

@@ -9,7 +9,7 @@ use vumara_authority::{
 };
 use vumara_layout::{BlockDetails, LinkDetails, Switch};
 
-use super::{build_junction, lift_restriction, obstruct_by_train};
+use super::{build_junction, close_blocks, lift_restriction, obstruct_by_train};
 use crate::fixture::{Fixture, Subject, add_details, build_blocks, build_move};
 
 /// The block whose switch leads from segment 0 to segment 2 in position 0, and to segment 4 in position 1.
@@ -216,9 +216,13 @@ pub fn command_waits_for_a_vacant_block(subject: Subject) {
     }
     fixture.report([1], Clear);
     expect_deferral(&mut fixture, Trailed);
-    expect_command(&mut fixture, Position(0), &[1]);
+    let serial = expect_command(&mut fixture, Position(0), &[1]);
+    report_switch(&mut fixture, Position(1), serial);
     fixture.expect_grant(0, &[0, 4]);
     fixture.open_session(0);
+    release_junction(&mut fixture);
+    report_switch(&mut fixture, Position(0), None);
+    fixture.expect_grant(0, &[0, 4]);
     expect_deferral(&mut fixture, Position(0));
 }
 
@@ -241,7 +245,7 @@ pub fn old_proof_is_unconfirmed(subject: Subject) {
     for (state, lead_ms, expected) in [
         (Clear, 0, (Detection::Clear, false, 0)),
         (Clear, 1, (Detection::Unknown, false, 0b10)),
-        (Occupied, 1, (Detection::Occupied, true, 0)),
+        (Occupied, 1, (Detection::Occupied, true, 0b10)),
     ] {
         fixture.report([1], state);
         let reply = fixture.send_request_at(0, fixture.time_ms + lead_ms, &build_move(&[0, 2]));
@@ -394,5 +398,114 @@ pub fn recovery_renumbers_switch_commands(subject: Subject) {
             expect_command(&mut fixture, Undetected, &[]),
             Some(expected)
         );
+    }
+}
+
+/// Rule 33: the train may keep its earlier permission, unless anything else stops it.
+pub fn old_proof_of_an_occupied_block_is_an_unconfirmed_stop(subject: Subject) {
+    let mut fixture = start_junction(subject);
+    assert!(!is_stopped_before(&mut fixture, 2));
+    let expect_stop = |fixture: &mut Fixture, expected_mask| {
+        let reply = fixture.send_request_at(0, u64::MAX, &build_move(&[2]));
+        assert_eq!(
+            (reply.authority[0].is_stopped, reply.unconfirmed_mask),
+            (true, expected_mask)
+        );
+    };
+    fixture.report([1], Disturbed);
+    expect_stop(&mut fixture, 0);
+    fixture.report([1], Occupied);
+    expect_stop(&mut fixture, 1);
+    let blocks = build_blocks([1]);
+    fixture.impose_restriction(1, Restriction::StopBlocks { blocks });
+    expect_stop(&mut fixture, 0);
+    fixture.expect_applied(0, &lift_restriction(1));
+    report_switch(&mut fixture, Undetected, None);
+    expect_stop(&mut fixture, 0);
+}
+
+/// Rule 32: staff may have cranked the switch in an outage, in which no observation expires.
+pub fn old_observation_suppresses_no_command(subject: Subject) {
+    let mut fixture = start_junction(subject);
+    fixture.advance_time(1);
+    fixture.report([1], Clear);
+    let reply = fixture.send_request_at(0, fixture.time_ms + 6_000, &build_move(&[0, 2]));
+    assert!(reply.authority[1].is_stopped);
+    expect_command(&mut fixture, Position(1), &[0]);
+}
+
+/// Rule 23: no earlier process can have been permitted over the switch.
+pub fn block_that_awaits_its_command_is_not_withheld(subject: Subject) {
+    let mut fixture = start_junction(subject);
+    assert!(is_stopped_before(&mut fixture, 4));
+    fixture.open_session(0);
+    assert_eq!(fixture.export_snapshot().withholdings.len(), 1);
+    let serial = expect_command(&mut fixture, Position(0), &[1]);
+    report_switch(&mut fixture, Position(1), serial);
+    fixture.open_session(0);
+    assert_eq!(fixture.export_snapshot().withholdings.len(), 2);
+}
+
+/// Rule 34.
+pub fn second_move_keeps_the_deferred_one(subject: Subject) {
+    let create_switch = |name: &str| Switch {
+        name: name.into(),
+        positions: vec!["normal".into(), "reverse".into()],
+    };
+    let layout = add_details(&vumara_authority::Layout::straight_line(2), |_| {
+        BlockDetails {
+            switches: vec![create_switch("S1"), create_switch("S2")],
+            links: vec![LinkDetails::default()],
+        }
+    });
+    let mut fixture = subject.start(layout);
+    start_control(&mut fixture);
+    for (switch_index, position_index) in [(1, 0), (0, 1), (1, 1)] {
+        fixture.confirm_command(&Command::MoveSwitch {
+            block: JUNCTION,
+            switch_index,
+            position_index,
+        });
+    }
+    let expected = [0, 1].map(|switch_index| SwitchPosition {
+        switch_index,
+        position_index: 1,
+    });
+    let command = fixture.export_snapshot().switches.remove(0).command;
+    assert_eq!(command.map(|it| it.positions), Some(expected.to_vec()));
+}
+
+/// Rule 32: staff may enter a closure that is in force. A holder's command stays.
+pub fn closure_cancels_a_deferred_move(subject: Subject) {
+    let mut fixture = start_junction(subject);
+    fixture.confirm_command(&build_switch_move(1));
+    assert!(fixture.impose_restriction(1, close_blocks([1])).is_in_force);
+    expect_command(&mut fixture, Position(0), &[]);
+    fixture.expect_applied(0, &lift_restriction(1));
+    assert!(is_stopped_before(&mut fixture, 4));
+    fixture.impose_restriction(1, close_blocks([1]));
+    assert_eq!(
+        report_switch(&mut fixture, Trailed, None),
+        SwitchReply::Deferred
+    );
+    expect_command(&mut fixture, Position(0), &[1]);
+}
+
+/// Rule 31: neither a controller that returns, a switch that is reset nor a repaired sensor moves it.
+pub fn move_in_a_closure_is_never_deferred_for_a_repair(subject: Subject) {
+    for (silence_ms, state, detection, position_indexes) in [
+        (6_000, Clear, Position(0), &[1][..]),
+        (6_001, Clear, Position(0), &[]),
+        (0, Clear, Trailed, &[]),
+        (0, Disturbed, Position(0), &[]),
+    ] {
+        let mut fixture = start_junction(subject);
+        fixture.impose_restriction(1, close_blocks([1]));
+        fixture.confirm_command(&build_switch_move(1));
+        fixture.advance_time(silence_ms);
+        fixture.report([1], state);
+        expect_command(&mut fixture, detection, position_indexes);
+        fixture.report([1], Clear);
+        expect_command(&mut fixture, Position(0), position_indexes);
     }
 }

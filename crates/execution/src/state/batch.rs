@@ -6,6 +6,7 @@ use super::admission::Admission;
 use super::clock::Timestamps;
 use super::recorder::Recorder;
 use super::requests::execute_requests;
+use super::rules_version::RulesVersion;
 use crate::ExecutionError;
 use std::sync::Arc;
 use vumara_authority::{
@@ -200,6 +201,9 @@ impl<'a> BatchRun<'a> {
                     }
                     reports.push(report);
                 }
+                // Version 4 ignores an open that continues a session.
+                (_, InputKind::Open)
+                    if self.admission.version == RulesVersion::V4 && input.header.value != 0 => {}
                 (_, InputKind::Open) => self.execute_open(input_index, input, class)?,
                 (DeviceClass::Train(train), _) => {
                     requests.push((TrainId(train), input_index, input))
@@ -279,11 +283,18 @@ impl<'a> BatchRun<'a> {
                 self.configurations.withdraw_proposal(DispatcherId(index));
             }
         }
-        if let (Outcome::SessionOpened, DeviceClass::Train(train)) = (verdict.outcome, class) {
-            let reply = self.authority.open_session(TrainId(train));
-            (self.recorder).call_monitor(|it| it.check_opening(TrainId(train), &reply))?;
+        if let (Outcome::SessionOpened, DeviceClass::Train(index)) = (verdict.outcome, class) {
+            let train = TrainId(index);
+            let reply;
+            if stored.is_continued_by(&input.header) {
+                reply = self.authority.continue_session(train);
+                (self.recorder).call_monitor(|it| it.check_continuation(train, &reply))?;
+            } else {
+                reply = self.authority.open_session(train);
+                (self.recorder).call_monitor(|it| it.check_opening(train, &reply))?;
+            }
             self.recorder.call_watcher(|watcher, context| {
-                watcher.handle_description(context, TrainId(train), &reply);
+                watcher.handle_description(context, train, &reply);
             });
             self.recorder.encode_reply(&reply)?;
         }

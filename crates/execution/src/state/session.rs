@@ -1,7 +1,10 @@
 //! The session rules of one device.
 
 use vumara_protocol::frame::SessionHint;
-use vumara_protocol::{BatchId, DeviceId, InputHeader, InputKind, Outcome};
+use vumara_protocol::{
+    BatchId, DeviceId, InputHeader, InputKind, OPEN_CONTINUATION_FLAG, Outcome,
+    encode_continued_session,
+};
 
 /// A device that reaches this key generation is disabled, because it could not be revoked again.
 const FINAL_GENERATION: u16 = u16::MAX;
@@ -50,6 +53,12 @@ impl Session {
     #[inline]
     pub(crate) fn is_rotation(&self, input: &InputHeader) -> bool {
         input.kind == InputKind::Open && input.generation > self.last_input.generation
+    }
+
+    /// Returns whether the open `input` comes from the process that has this session.
+    pub(crate) fn is_continued_by(&self, input: &InputHeader) -> bool {
+        let name = encode_continued_session(self.last_input.generation, self.number());
+        self.is_open() && (input.value, input.reference_height) == (OPEN_CONTINUATION_FLAG, name)
     }
 
     #[inline]

@@ -56,6 +56,8 @@ impl Watcher {
             }
             Command::PermitOnSight { train, .. }
             | Command::WithdrawOnSight { train }
+            | Command::WithdrawPermit { train }
+            | Command::WithdrawPassages { train }
             | Command::PermitPassage { train, .. }
             | Command::BeginRemoval { train }
             | Command::ReinstateTrain { train }

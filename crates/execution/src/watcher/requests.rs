@@ -116,7 +116,9 @@ impl Watcher {
         if obstruction.is_some() || end == AuthorityEnd::Ready {
             let segments = executed.request.get_path().iter().take(MAX_PATH_LENGTH);
             blocks.extend((segments.skip(held_count)).map_while(|&it| context.find_block(it)));
-        } else if held_count == 0 && !self.previous_path.is_empty() {
+        } else if (held_count == 0 && !self.previous_path.is_empty())
+            || *executed.request == Request::Deregister
+        {
             // A deregistration deletes the yield orders that name the train. A recall shows no leader.
             for leader in [executed.train, TrainId::RECALL] {
                 (self.watches).outdate_subject(Subject::Claimant(leader), Priority::Urgent);

@@ -95,6 +95,10 @@ impl Authority for Defective {
         self.0.open_session(train)
     }
 
+    fn continue_session(&self, train: TrainId) -> TrainReply {
+        self.0.continue_session(train)
+    }
+
     fn apply_change(
         &mut self,
         next: &Configuration,

@@ -549,7 +549,7 @@ fn command_passes_a_fence_only_if_the_reuse_provably_precedes_its_wait() {
         );
         machine.restore_checkpoint();
         machine.impose_closure(41);
-        assert_ne!(machine.lift_after_wait(41, wait_s), FENCED);
+        assert_eq!(machine.lift_after_wait(41, wait_s) == FENCED, wait_s > 2);
     }
 }
 

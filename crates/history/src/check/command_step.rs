@@ -104,6 +104,7 @@ fn is_allowed_to_guests(command: &Command) -> bool {
                 | Command::ShowRestriction { .. }
                 | Command::ShowTrain { .. }
                 | Command::ShowTrainDetails { .. }
+                | Command::ShowTrainHolding { .. }
                 | Command::ShowBlock { .. }
         ),
     }
@@ -313,6 +314,9 @@ fn validate_command(
         | Command::ReinstateTrain { train }
         | Command::WithdrawYield { train }
         | Command::ShowTrainDetails { train }
+        | Command::ShowTrainHolding { train }
+        | Command::WithdrawPermit { train }
+        | Command::WithdrawPassages { train }
         | Command::ShowTrain { train } => validate_train(train),
         Command::Yield {
             train,

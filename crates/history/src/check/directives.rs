@@ -142,7 +142,9 @@ impl<'a> Directives<'a> {
                 (
                     Command::Impose { .. }
                     | Command::ImposeWithReason { .. }
-                    | Command::WithdrawOnSight { .. },
+                    | Command::WithdrawOnSight { .. }
+                    | Command::WithdrawPermit { .. }
+                    | Command::WithdrawPassages { .. },
                     None,
                 ) => (step.window, false),
                 // The unrecorded dispatcher may confirm the proposal, whose expiry has no bound in real time.
@@ -178,6 +180,7 @@ impl<'a> Directives<'a> {
             };
             if let Command::PermitPassage { train, .. }
             | Command::WithdrawOnSight { train }
+            | Command::WithdrawPassages { train }
             | Command::BeginRemoval { train } = step.command
             {
                 let (command, (window, is_certain)) = (&step.command, timing);
@@ -214,7 +217,9 @@ impl<'a> Directives<'a> {
                 Command::PermitOnSight { train, blocks } => {
                     add_write(&mut permits, train.0, timing, &blocks[..])
                 }
-                Command::WithdrawOnSight { train } => add_write(&mut permits, train.0, timing, &[]),
+                Command::WithdrawOnSight { train } | Command::WithdrawPermit { train } => {
+                    add_write(&mut permits, train.0, timing, &[])
+                }
                 Command::BeginRemoval { train } => {
                     add_write(&mut statuses, train.0, timing, Status::Removing);
                     add_write(&mut permits, train.0, timing, &[]);
@@ -386,6 +391,14 @@ impl<'a> Directives<'a> {
     pub fn is_removed(&self, train: TrainId, position: Position) -> Option<bool> {
         let candidates = self.statuses.get_candidates(train.0, position);
         candidates.evaluate(|write| write.value != Status::Active)
+    }
+
+    /// Whether the permit or the passages of `train` are certainly withdrawn inside `window`.
+    pub fn has_withdrawal(&self, train: TrainId, window: Window) -> bool {
+        let is_inside = |other: Window| window.from < other.from && other.to < window.to;
+        (self.passage_commands.iter_overlapping(train.0, window))
+            .any(|it| it.value.is_certain && is_inside(it.window))
+            || (self.permits.iter_certain_from(train.0, window.from)).any(|it| is_inside(it.window))
     }
 
     /// Whether `train` may have got a passage on `block` by `position`.

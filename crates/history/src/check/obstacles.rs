@@ -9,8 +9,8 @@ use super::sensors::{Claim, Observation, ReadPoint};
 use super::{KnownState, Promise, Statistics, paths};
 use std::ops::RangeInclusive;
 use vumara_authority::{
-    AuthorityEnd, BlockId, Detection, Obstacle, Outcome, Request, RequestRefusal, RestrictionId,
-    SegmentId, TrainId,
+    AuthorityEnd, BlockId, Detection, HeldBlock, Obstacle, Outcome, Request, RequestRefusal,
+    RestrictionId, SegmentId, TrainId,
 };
 
 impl KnownState<'_> {
@@ -100,6 +100,18 @@ impl ReplyCheck<'_> {
                 order.block == block
                     && holder.is_none_or(|it| it == order.leader.unwrap_or(self.train))
             })
+    }
+
+    /// Whether detection may show the train in `blocks[index]`, which it retains (rule 26).
+    fn may_have_run_into(&self, blocks: &[BlockId], index: usize) -> bool {
+        let is_clear = |&block: &BlockId| {
+            let claim = Claim::from_detections(&[Detection::Occupied, Detection::Unknown]);
+            !(self.known_state.sensors).is_possible(block, &self.read_point.to_batch_time(), &claim)
+        };
+        let shows_train =
+            |held: &HeldBlock| held.detection == Detection::Occupied && !held.is_on_sight;
+        (index == 0 || self.reply.authority.iter().skip(index).any(shows_train))
+            && !blocks[index.saturating_sub(1)..=index].iter().any(is_clear)
     }
 
     fn check_no_yield_order(&self, block: BlockId) {
@@ -309,8 +321,16 @@ impl ReplyCheck<'_> {
                 let reason = format!("no yield order explains the recall of block={}", block.0);
                 self.report_violation(Promise::Justification, reason);
             }
+            let is_occupied =
+                |index: usize| reply.authority[index].detection == Detection::Occupied;
             if obstacle_index == 0 {
                 known_state.check_detection(&read_point.to_batch_time(), block, Detection::Clear);
+            } else if is_occupied(obstacle_index - 1)
+                && is_occupied(obstacle_index)
+                && !reply.authority[obstacle_index].is_on_sight
+            {
+                let reason = format!("the train has run into the recalled block={}", block.0);
+                self.report_violation(Promise::Justification, reason);
             }
             return;
         }
@@ -318,8 +338,13 @@ impl ReplyCheck<'_> {
             if retained_count < obstacle_index {
                 self.check_stop(&blocks[..self.step.min_retained_count], None);
             }
-            (blocks[..obstacle_index].iter().skip(retained_count.min(1)))
-                .for_each(|it| self.check_no_yield_order(*it));
+            for (index, &block) in blocks[..obstacle_index].iter().enumerate() {
+                let is_ignored = self.has_yield_order(block, None) == Some(true)
+                    && (index >= retained_count || !self.may_have_run_into(blocks, index));
+                if is_ignored {
+                    self.check_no_yield_order(block);
+                }
+            }
             let unqueued_end = match reply.outcome {
                 Outcome::Accepted(AuthorityEnd::Ready | AuthorityEnd::Queued { .. }) => {
                     obstacle_index

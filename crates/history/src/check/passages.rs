@@ -202,11 +202,7 @@ impl<'a> TrainHistory<'a> {
         let later = Window::new(origin.window.from, Position::END);
         let releases = self.holdings.iter_transitions(block, later);
         for release in releases.filter(|it| it.value.train == self.train) {
-            ends.apply_event(
-                origin.window,
-                release.window,
-                release.value.is_release_certain,
-            );
+            ends.apply_event(origin.window, release.window, release.value.is_use_certain);
         }
         ends
     }

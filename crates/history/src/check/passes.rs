@@ -152,6 +152,9 @@ impl<'a> DeviceGroups<'a> {
             | Command::ReinstateTrain { train }
             | Command::ShowTrain { train }
             | Command::ShowTrainDetails { train }
+            | Command::ShowTrainHolding { train }
+            | Command::WithdrawPermit { train }
+            | Command::WithdrawPassages { train }
             | Command::NameTrain { train, .. }
             | Command::ListPassages { train }
             | Command::WithdrawYield { train } => ([Some(*train), None], &[]),

@@ -10,7 +10,7 @@ pub(super) fn get_path(request: &Request) -> &[SegmentId] {
     request.get_path()
 }
 
-/// Whether `request` is an `Enter`, a `Claim` or a `Wait`.
+/// Whether `request` is one of rule 29.
 pub(super) fn is_border_request(request: &Request) -> bool {
     !matches!(request, Request::Register { .. } | Request::Move { .. })
 }
@@ -188,7 +188,8 @@ pub(super) fn check_transition(
             Request::Move { .. }
             | Request::Enter { .. }
             | Request::Claim { .. }
-            | Request::Wait { .. },
+            | Request::Wait { .. }
+            | Request::Release { .. },
             Outcome::Accepted(AuthorityEnd::Obstructed {
                 obstacle:
                     Obstacle::Held {
@@ -197,11 +198,9 @@ pub(super) fn check_transition(
                 ..
             }),
         ) => require(
-            granted == &path[..retained_count]
-                && (usize::from(!starts_at_border(layout, request))..retained_count)
-                    .contains(&obstacle_index),
+            granted == &path[..retained_count] && obstacle_index < retained_count,
             Promise::Rules,
-            "a recall must keep exactly the retained path, and name a block after its first",
+            "a recall must keep exactly the retained path, and name one of its blocks",
         )?,
         (Request::Claim { .. } | Request::Wait { .. }, Outcome::Accepted(end)) => {
             require(
@@ -234,7 +233,7 @@ pub(super) fn check_transition(
                 "the outcome does not fit the blocks up to the next mark",
             )?;
         }
-        (Request::Move { marks, .. } | Request::Enter { marks, .. }, Outcome::Accepted(end)) => {
+        (_, Outcome::Accepted(end)) if let Some(marks) = request.get_marks() => {
             let length = granted.len();
             let is_prefix = path.starts_with(granted) && length >= retained_count;
             require(
@@ -242,7 +241,7 @@ pub(super) fn check_transition(
                 Promise::Rules,
                 "the path is not the retained part of the request with an extension",
             )?;
-            let is_end_allowed = length == retained_count || is_marked(*marks, length - 1);
+            let is_end_allowed = length == retained_count || is_marked(marks, length - 1);
             require(
                 is_end_allowed,
                 Promise::Rules,
@@ -253,7 +252,7 @@ pub(super) fn check_transition(
                 Promise::Rules,
                 "the obstructed block is in the path",
             )?;
-            let is_longest = (length..obstacle_index).all(|index| !is_marked(*marks, index));
+            let is_longest = (length..obstacle_index).all(|index| !is_marked(marks, index));
             require(
                 is_longest,
                 Promise::Justification,

@@ -16,6 +16,8 @@ pub(super) struct SwitchEffects {
     pub may_limit_speed: bool,
     /// A proof that is not fresh for the request may have made a clear block `Unknown`.
     pub may_hide_clear: bool,
+    /// Such a proof may be why an occupied block is stopped.
+    pub may_be_unconfirmed_stop: bool,
 }
 
 impl KnownState<'_> {
@@ -82,12 +84,21 @@ impl KnownState<'_> {
         read_point: &ReadPoint,
     ) -> bool {
         let position = read_point.position;
+        // An extension for which the observation was too old has caused a command (rule 32).
         let may_fail = |step: &ControllerStep| {
+            let since = Window::new(step.window.from, position);
+            let extension_heights = (self.switches.held_segments.iter_overlapping(block.0, since))
+                .filter_map(|it| it.value.is_extension.then_some(it.value.reference_height));
+            let min_reference_height =
+                extension_heights.fold(read_point.min_reference_height, u64::max);
             !step.is_match
                 || !needed.iter().all(|it| step.shows_position(it))
                 || self.may_have_age(
                     step,
-                    read_point,
+                    &ReadPoint {
+                        min_reference_height,
+                        ..*read_point
+                    },
                     &Claim::from_detections(&[Detection::Unknown]),
                 )
         };
@@ -122,13 +133,19 @@ impl ReplyCheck<'_> {
             ..Claim::from_detections(&[])
         };
         let is_clamped = (known_state.switches.clamps).is_any_clamped(block, position, needed);
+        let may_have_old_proof = || {
+            self.step.request.is_some()
+                && (known_state.may_be_proven(block, needed, read_point, &unconfirmed)).is_ok()
+        };
         SwitchEffects {
             may_stop: held.is_stopped && known_state.may_be_unproven(block, needed, read_point),
             may_limit_speed: is_clamped != Some(false),
             may_hide_clear: held.detection == Detection::Unknown
                 && !held.is_on_sight
-                && self.step.request.is_some()
-                && (known_state.may_be_proven(block, needed, read_point, &unconfirmed)).is_ok(),
+                && may_have_old_proof(),
+            may_be_unconfirmed_stop: held.detection == Detection::Occupied
+                && held.is_stopped
+                && may_have_old_proof(),
         }
     }
 

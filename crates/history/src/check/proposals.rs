@@ -62,6 +62,7 @@ impl<'a> ProposalTracker<'a> {
                 | Command::ListReasons { .. }
                 | Command::ListRestrictionDetails { .. }
                 | Command::ShowTrainDetails { .. }
+                | Command::ShowTrainHolding { .. }
                 | Command::ListTrains { .. }
                 | Command::ListPassages { .. }
                 | Command::ListProposals { .. }

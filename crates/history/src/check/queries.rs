@@ -193,6 +193,33 @@ impl CommandCheck<'_> {
         details.removal_serial.is_none() == (details.record.status == TrainStatus::Active)
     }
 
+    /// Checks whether `train` has had an accepted request since a recovery that may have lost answers.
+    fn check_confirmation(&self, train: TrainId, record: &TrainRecord, is_confirmed: bool) {
+        let (context, position) = (self.known_state.context, self.read_point.position);
+        if !context.header.starts_at_genesis || context.header.is_train_unrecorded(train) {
+            return;
+        }
+        let recovery = (context.options.recoveries.iter())
+            .rfind(|it| it.may_have_lost_answers && it.last_kept_height < position.height);
+        let is_possible = recovery.map_or(is_confirmed, |recovery| {
+            let mut steps = (self.trains[train.0 as usize].steps.iter()).filter(|step| {
+                step.may_be_accepted()
+                    && step.window.to.height > recovery.last_kept_height
+                    && step.window.from < position
+            });
+            match is_confirmed {
+                true => record.path.is_empty() || steps.next().is_some(),
+                false => steps.all(|step| step.reply.is_none()),
+            }
+        });
+        if !is_possible {
+            self.report_violation(
+                Promise::Durability,
+                "is_confirmed contradicts earlier answers",
+            );
+        }
+    }
+
     pub fn check_train_record(
         &self,
         train: TrainId,
@@ -257,6 +284,16 @@ pub(super) fn check_result(check: &CommandCheck<'_>, tracker: &ProposalTracker<'
             check.check_reasons(tracker, *first_id, &entries, *next_id)
         }
         (Command::ShowTrainDetails { train }, CommandReply::TrainDetails(details)) => {
+            check.check_train_details(*train, details)
+        }
+        (
+            Command::ShowTrainHolding { train },
+            CommandReply::TrainHolding {
+                details,
+                is_confirmed,
+            },
+        ) => {
+            check.check_confirmation(*train, &details.record, *is_confirmed);
             check.check_train_details(*train, details)
         }
         (
@@ -335,6 +372,8 @@ pub(super) fn check_result(check: &CommandCheck<'_>, tracker: &ProposalTracker<'
             | Command::MoveSwitch { .. }
             | Command::ClampSwitch { .. }
             | Command::WithdrawOnSight { .. }
+            | Command::WithdrawPermit { .. }
+            | Command::WithdrawPassages { .. }
             | Command::BeginRemoval { .. }
             | Command::CompleteRemoval { .. }
             | Command::ReinstateTrain { .. },

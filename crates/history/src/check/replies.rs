@@ -284,7 +284,7 @@ impl ReplyCheck<'_> {
                 holdings.iter_transitions(block, Window::new(write.window.from, position));
             for transition in transitions.filter(|it| it.value.train == self.train) {
                 let Window { from, to } = transition.window;
-                if transition.value.is_release_certain && from > write.window.to && to < position {
+                if transition.value.is_use_certain && from > write.window.to && to < position {
                     return Some(false);
                 }
                 may_be_spent = true;
@@ -354,7 +354,11 @@ impl ReplyCheck<'_> {
                 .segment_block(held.segment);
             let switch_effects = self.find_switch_effects(block, held);
             self.check_proof(block, held, switch_effects);
-            if self.reply.is_unconfirmed(index) {
+            if self.reply.is_unconfirmed(index) && switch_effects.may_be_unconfirmed_stop {
+                known_state.check_detection(read_point, block, held.detection);
+                let no_passage = PassageCandidates::default();
+                known_state.check_effect(read_point, Effect::BlockStop(block), None, &no_passage);
+            } else if self.reply.is_unconfirmed(index) {
                 self.check_unconfirmed(block, held.detection, switch_effects.may_hide_clear);
             } else if switch_effects.may_hide_clear {
                 // A train that reads no `unconfirmed_mask` cannot tell the two causes apart.

@@ -109,10 +109,10 @@ impl<'a> SerialTracker<'a> {
             return Some(false);
         }
         let (reference_height, height) = (step.reference_height, step.window.from.height);
-        let has_margin = if step.wait_us > 0 {
-            creation.is_reused
-        } else {
-            Some(false)
+        let has_margin = match step.wait_us {
+            0 => Some(false),
+            1..=2_000_000 => creation.is_reused,
+            _ => Some(true),
         };
         if !(origin.window.from.height..height).contains(&reference_height)
             || has_margin == Some(true)
@@ -231,7 +231,11 @@ impl<'a> SerialTracker<'a> {
                     self.check_shown_serial(&step.subject, id, entry.serial);
                 }
             }
-            (Command::ShowTrainDetails { train }, Some(CommandReply::TrainDetails(details))) => {
+            (Command::ShowTrainDetails { train }, Some(CommandReply::TrainDetails(details)))
+            | (
+                Command::ShowTrainHolding { train },
+                Some(CommandReply::TrainHolding { details, .. }),
+            ) => {
                 if let Some(serial) = details.removal_serial {
                     self.check_shown_serial(&step.subject, ObjectId::Removal(train.0), serial);
                 }

@@ -74,7 +74,7 @@ impl AnswerCheck<'_> {
         }
     }
 
-    /// Whether the holder's extension, or else a `MoveSwitch`, may have commanded `positions`.
+    /// Whether the holder's extension, or else the moves since the last release or closure, may have commanded `positions`.
     fn may_be_commanded(&self, positions: &[SwitchPosition]) -> bool {
         let KnownState {
             holdings, switches, ..
@@ -90,13 +90,21 @@ impl AnswerCheck<'_> {
             });
         }
         let release_height = holdings.find_certain_release(block, position);
+        let release = Position::before_batch(release_height.unwrap_or(0));
+        let closures =
+            (switches.closures).iter_overlapping(block.0, Window::new(release, position));
         let since = Window::new(
-            Position::before_batch(release_height.unwrap_or(0)),
+            closures
+                .map(|it| it.window.from)
+                .fold(release, Position::max),
             position,
         );
+        let is_moved = |commanded: &SwitchPosition| {
+            (switches.moves.iter_overlapping(block.0, since)).any(|it| it.value.0 == *commanded)
+        };
         !self.known_state.context.header.starts_at_genesis
             || holdings.may_have_other_holders(block, Window::at(position))
-            || (switches.moves.iter_overlapping(block.0, since)).any(|it| positions == [it.value.0])
+            || positions.iter().all(is_moved)
     }
 
     /// Iterates over whether each recovery's `StopAll` exists, if that is known.

@@ -8,7 +8,10 @@ use super::switch_reports::{Candidates, Controller};
 use super::trains::Train;
 use super::{Context, KnownState};
 use std::collections::BTreeMap;
-use vumara_authority::{BlockId, Command, SegmentId, Serial, SwitchPosition, SwitchReply, TrainId};
+use vumara_authority::{
+    BlockId, Command, CommandReply, Restriction, SegmentId, Serial, SwitchPosition, SwitchReply,
+    TrainId,
+};
 use vumara_protocol::DeviceClass;
 
 /// A controlled block in a reply to its holder.
@@ -19,6 +22,7 @@ pub(super) struct HeldSegment {
     pub is_stopped: bool,
     /// The request certainly took the block by an extension.
     pub is_extension: bool,
+    pub reference_height: u64,
 }
 
 pub(super) struct Switches {
@@ -27,6 +31,8 @@ pub(super) struct Switches {
     pub clamps: Clamps,
     /// By block: each `MoveSwitch` that may have taken effect, and whether it certainly did.
     pub moves: IntervalIndex<(SwitchPosition, bool)>,
+    /// By controlled block: each closure that was certainly imposed.
+    pub closures: IntervalIndex<()>,
     /// By block.
     pub held_segments: IntervalIndex<HeldSegment>,
 }
@@ -46,6 +52,7 @@ fn index_held_segments(context: &Context<'_>, trains: &[Train]) -> IntervalIndex
                             train: train.id,
                             segment: held.segment,
                             is_stopped: held.is_stopped,
+                            reference_height: step.reference_height,
                             is_extension: step.may_be_accepted_move()
                                 && step.retained_count.is_some_and(|count| index >= count),
                         },
@@ -91,7 +98,32 @@ impl Switches {
                 value: (position, is_certain),
             })
         });
+        let closures = commands.iter().flat_map(|step| {
+            let blocks = match (&step.command, &step.reply) {
+                (
+                    Command::Impose {
+                        restriction: Restriction::Closure { blocks },
+                        ..
+                    }
+                    | Command::ImposeWithReason {
+                        restriction: Restriction::Closure { blocks },
+                        ..
+                    },
+                    Some(CommandReply::Imposed(_)),
+                ) => &blocks[..],
+                _ => &[],
+            };
+            (blocks
+                .iter()
+                .filter(|block| controllers.contains_key(block)))
+            .map(|block| Interval {
+                key: block.0,
+                window: step.window,
+                value: (),
+            })
+        });
         Self {
+            closures: IntervalIndex::new(closures.collect()),
             clamps: Clamps::build(context, commands, &controllers),
             moves: IntervalIndex::new(moves.collect()),
             held_segments: index_held_segments(context, trains),

@@ -12,7 +12,8 @@ use super::steps::{STEP_MS, StepBounds};
 use super::trains::{Train, collect_path};
 use super::{Context, MAX_LOGICAL_LEAD_MS, paths};
 use std::collections::BTreeSet;
-use vumara_authority::{BlockId, Obstacle, Outcome, RequestRefusal, SegmentId, TrainId};
+use vumara_authority::{BlockId, HeldBlock, Obstacle, Outcome, RequestRefusal, SegmentId, TrainId};
+use vumara_protocol::encode_continued_session;
 
 /// The train for which a block is withheld, and the segment that it held at the open.
 pub(super) type Withholder = (TrainId, SegmentId);
@@ -61,7 +62,16 @@ pub(super) fn index_certainly_withheld(
     let (header, batches) = (context.header, &context.batches);
     let mut intervals = Vec::new();
     for train in trains {
-        for step in train.steps.iter().filter(|it| it.request.is_none()) {
+        for (index, step) in train.steps.iter().enumerate() {
+            let previous = train.steps[..index].last();
+            // The answer to the open of the named session may be missing.
+            let previous_session =
+                previous.map(|it| encode_continued_session(it.session.0, it.session.1));
+            let may_continue =
+                step.continued_session.is_some() && step.continued_session >= previous_session;
+            if step.request.is_some() || may_continue {
+                continue;
+            }
             let from = step.window.from;
             let wait_ms = (header.iter_parameters(from.height..=u64::MAX))
                 .fold(u64::MAX, |min_ms, it| it.removal_wait_ms.min(min_ms));
@@ -78,11 +88,27 @@ pub(super) fn index_certainly_withheld(
                 .iter_writes(train.id.0, Window::new(from, until)))
             .filter(|write| write.value == Status::Removed);
             let to = removals.fold(until, |to, write| to.min(write.window.from.max(from)));
-            intervals.extend(reply.authority.iter().map(|held| Interval {
-                key: header.layout.segment_block(held.segment).0,
-                window: Window::new(from, to),
-                value: (train.id, held.segment),
-            }));
+            // Only a block that no reply has permitted can still await its command.
+            let previous_blocks = previous
+                .and_then(|it| it.reply.as_ref())
+                .map_or(&[][..], |it| &it.authority);
+            let is_withheld = |held: &&HeldBlock| {
+                !held.is_stopped
+                    || !header.is_controlled(header.layout.segment_block(held.segment), from.height)
+                    || (previous_blocks.iter())
+                        .any(|it| it.segment == held.segment && !it.is_stopped)
+            };
+            intervals.extend(
+                reply
+                    .authority
+                    .iter()
+                    .filter(is_withheld)
+                    .map(|held| Interval {
+                        key: header.layout.segment_block(held.segment).0,
+                        window: Window::new(from, to),
+                        value: (train.id, held.segment),
+                    }),
+            );
         }
     }
     IntervalIndex::new(intervals)

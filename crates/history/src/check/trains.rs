@@ -13,7 +13,7 @@ use std::ops::RangeInclusive;
 use vumara_authority::{
     BlockId, Encoding, MAX_PATH_LENGTH, Outcome, Request, SegmentId, TrainId, TrainReply,
 };
-use vumara_protocol::{InputKind, REQUEST_TRAILER_FLAG};
+use vumara_protocol::{InputKind, OPEN_CONTINUATION_FLAG, REQUEST_TRAILER_FLAG};
 
 /// With more candidate paths than this, a train's path is unknown until its next answer.
 const MAX_CANDIDATE_COUNT: usize = 1024;
@@ -24,6 +24,8 @@ pub(super) struct TrainStep {
     pub subject: Subject,
     /// The key generation and the session after the step.
     pub session: (u16, u32),
+    /// For an open: the session that it says it continues.
+    pub continued_session: Option<u64>,
     /// `u64::MAX` for an open.
     pub reference_height: u64,
     pub earliest_sent_us: Micros,
@@ -52,9 +54,10 @@ impl TrainStep {
     /// Whether the step deregistered the train, or `None` if that is uncertain.
     pub fn is_deregistration(&self) -> Option<bool> {
         match &self.request {
+            Some(Request::Release { .. }) => Some(false),
             Some(request) if request.get_path().is_empty() && self.may_be_accepted_move() => {
-                let is_move = !paths::is_border_request(request);
-                (self.reply.as_ref()).and(is_move.then_some(true).or(self.was_registered))
+                let is_explicit = matches!(request, Request::Move { .. } | Request::Deregister);
+                (self.reply.as_ref()).and(is_explicit.then_some(true).or(self.was_registered))
             }
             _ => Some(false),
         }
@@ -105,6 +108,8 @@ impl Train {
                 window,
                 subject,
                 session: (header.generation, session),
+                continued_session: (is_open && header.value == OPEN_CONTINUATION_FLAG)
+                    .then_some(header.reference_height),
                 reference_height: if is_open {
                     u64::MAX
                 } else {
@@ -136,6 +141,8 @@ pub(super) fn collect_path(reply: &TrainReply) -> Vec<SegmentId> {
 pub(super) struct Transition {
     pub train: TrainId,
     pub is_release_certain: bool,
+    /// Whether it certainly ends the block's passage and its entry in the permit (rule 29).
+    pub is_use_certain: bool,
 }
 
 /// Follows one train's path through its steps.
@@ -350,10 +357,17 @@ impl<'a> PathTracker<'a> {
         None
     }
 
-    fn add_transition(&mut self, block: BlockId, window: Window, is_release_certain: bool) {
+    fn add_transition(
+        &mut self,
+        block: BlockId,
+        window: Window,
+        is_release_certain: bool,
+        is_use_certain: bool,
+    ) {
         let value = Transition {
             train: self.train,
             is_release_certain,
+            is_use_certain,
         };
         self.transitions.push(Interval {
             key: block.0,
@@ -362,8 +376,15 @@ impl<'a> PathTracker<'a> {
         });
     }
 
-    /// Notes that the train has `path` after the input at `position`, which follows `pending`.
-    fn record_path(&mut self, pending: &[TrainStep], position: Position, path: Vec<SegmentId>) {
+    /// Notes that the train has `path` after the input at `position`, which follows `pending`
+    /// and gives back `unused`.
+    fn record_path(
+        &mut self,
+        pending: &[TrainStep],
+        position: Position,
+        path: Vec<SegmentId>,
+        unused: &[SegmentId],
+    ) {
         let layout = &self.context.header.layout;
         let mut held: Vec<_> = path
             .iter()
@@ -385,7 +406,17 @@ impl<'a> PathTracker<'a> {
                 window,
                 value: self.train,
             });
-            self.add_transition(block, Window::new(release, position), index.is_none());
+            let requests = pending.iter().flat_map(|step| &step.request);
+            let may_be_unused = (requests.map(Request::get_unused_segments).chain([unused]))
+                .any(|segments| paths::find_block(layout, segments, block).is_some())
+                && !self.directives.has_withdrawal(self.train, window);
+            let is_released = index.is_none();
+            self.add_transition(
+                block,
+                Window::new(release, position),
+                is_released,
+                is_released && !may_be_unused,
+            );
         }
         for step in pending.iter().filter(|step| step.window.from <= position) {
             let segments = step.request.iter().flat_map(paths::get_path);
@@ -393,7 +424,12 @@ impl<'a> PathTracker<'a> {
                 let block = layout.segment_block(*segment);
                 if !covered_blocks.contains(&block) {
                     covered_blocks.push(block);
-                    self.add_transition(block, Window::new(step.window.from, position), false);
+                    self.add_transition(
+                        block,
+                        Window::new(step.window.from, position),
+                        false,
+                        false,
+                    );
                 }
             }
         }
@@ -409,7 +445,7 @@ impl<'a> PathTracker<'a> {
         .take_while(|write| write.window.from < position)
         .filter(|write| write.value == Status::Removed);
         for write in removals {
-            self.record_path(pending, write.window.from, Vec::new());
+            self.record_path(pending, write.window.from, Vec::new(), &[]);
         }
     }
 
@@ -428,7 +464,11 @@ impl<'a> PathTracker<'a> {
             });
             let retained_counts =
                 self.check_reply(pending, step, candidates, reply.outcome, &granted);
-            self.record_path(pending, position, granted);
+            let unused = step
+                .request
+                .as_ref()
+                .map_or(&[][..], Request::get_unused_segments);
+            self.record_path(pending, position, granted, unused);
             steps[index].was_registered = was_registered;
             if let Some(counts) = retained_counts {
                 steps[index].min_retained_count = *counts.start();
@@ -438,6 +478,6 @@ impl<'a> PathTracker<'a> {
         }
         let pending = &steps[pending_start..];
         self.apply_removals(pending, Position::END);
-        self.record_path(pending, Position::END, Vec::new());
+        self.record_path(pending, Position::END, Vec::new(), &[]);
     }
 }

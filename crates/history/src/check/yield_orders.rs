@@ -29,11 +29,10 @@ fn is_deletion(
         _ if step.is_deregistration() != Some(false) => step.is_deregistration(),
         Some(reply) if train != order.train => Some(find_index(&collect_path(reply)).is_some()),
         None if train != order.train => find_index(path).is_none().then_some(false),
-        _ if !step.may_be_accepted_move() || find_index(path) != Some(0) => Some(false),
+        _ if !step.may_be_accepted_move() || find_index(path).is_none() => Some(false),
         Some(reply) if reply.find_recalled_block() == Some(order.block) => Some(false),
-        // A border request can name the block first without holding it.
-        Some(_) if step.retained_count == Some(0) => Some(false),
-        Some(_) => (step.min_retained_count > 0).then_some(true),
+        Some(_) if find_index(path) < Some(step.min_retained_count) => Some(true),
+        Some(_) => (find_index(path)? >= step.retained_count?).then_some(false),
         None => None,
     }
 }

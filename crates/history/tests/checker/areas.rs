@@ -1,6 +1,9 @@
 //! Seeded violations of rules 29 and 30, on a line with a border at each end.
 
-use crate::script::{BLOCK_COUNT, CLEAR, DISPATCHER, EASTBOUND_TRAIN, Script, WESTBOUND_TRAIN};
+use crate::degraded_working::build_passage;
+use crate::script::{
+    BLOCK_COUNT, CLEAR, DISPATCHER, EASTBOUND_TRAIN, OCCUPIED, Script, WESTBOUND_TRAIN,
+};
 use crate::seeded_violations::assert_detected_from;
 use crate::workload::add_borders;
 use vumara_authority::{
@@ -50,6 +53,61 @@ fn create_claim(path: Vec<SegmentId>, marks: u64) -> Request {
 
 fn alter_end(script: &mut Script, end: AuthorityEnd) {
     script.alter_decision(|reply: &mut TrainReply| reply.outcome = Outcome::Accepted(end));
+}
+
+fn build_release(segments: &[u32], unused: &[u32]) -> Request {
+    Request::Release {
+        path: build_path(segments.iter().copied()),
+        unused: build_path(unused.iter().copied()),
+    }
+}
+
+/// The eastbound train enters at the border, and asks for blocks 0 and 1.
+fn request_block_1(script: &mut Script) {
+    let path = build_path([0, 2]);
+    execute_request(script, EASTBOUND_TRAIN, Request::Enter { path, marks: 3 });
+}
+
+#[test]
+fn passage_that_outlives_a_deregistration_breaks_the_rules() {
+    assert_detected(Promise::Rules, "contradicts the permit", |script| {
+        execute_request(script, EASTBOUND_TRAIN, build_release(&[], &[]));
+        script.execute_report(0, CLEAR);
+        script.confirm_command(&build_passage(1, None, None));
+        let payload = Request::Deregister.encode();
+        let input = script.send_input(EASTBOUND_TRAIN, InputKind::Request, 0, &payload);
+        script.execute_and_forget(input);
+        request_block_1(script);
+    });
+}
+
+#[test]
+fn withdrawn_passage_that_a_release_revives_breaks_the_rules() {
+    assert_detected(Promise::Rules, "contradicts the permit", |script| {
+        script.execute_report(1, OCCUPIED);
+        script.confirm_command(&build_passage(1, None, None));
+        request_block_1(script);
+        if script.is_faulty {
+            script.execute_and_forget_command(&Command::WithdrawPassages { train: TrainId(0) });
+        }
+        execute_request(script, EASTBOUND_TRAIN, build_release(&[0], &[2]));
+        request_block_1(script);
+    });
+}
+
+#[test]
+fn yield_order_that_a_release_deletes_breaks_durability() {
+    assert_detected(Promise::Durability, "block=1 is ignored", |script| {
+        let order = Command::Yield {
+            train: TrainId(0),
+            block: BlockId(1),
+            leader: None,
+        };
+        script.execute_and_forget_command(&order);
+        execute_request(script, EASTBOUND_TRAIN, build_release(&[], &[]));
+        script.execute_report(0, CLEAR);
+        request_block_1(script);
+    });
 }
 
 #[test]

@@ -11,7 +11,7 @@ use vumara_protocol::{DeviceId, InputHeader};
 
 const TRAIN: TrainId = TrainId(0);
 
-fn build_passage(block: u32, closure: Option<u32>, giver: Option<u32>) -> Command {
+pub fn build_passage(block: u32, closure: Option<u32>, giver: Option<u32>) -> Command {
     Command::PermitPassage {
         train: TRAIN,
         blocks: vec![BlockId(block)],

@@ -1,11 +1,11 @@
 //! Seeded violations in histories that span a recovery.
 
 use crate::degraded_working::build_closure;
-use crate::script::{CLEAR, EASTBOUND_TRAIN, OCCUPIED, Script, WESTBOUND_TRAIN};
+use crate::script::{CLEAR, DISPATCHER, EASTBOUND_TRAIN, OCCUPIED, Script, WESTBOUND_TRAIN};
 use crate::seeded_violations::assert_detected;
 use crate::service::OtherEpoch;
 use vumara_authority::{
-    BlockId, Command, Parameters, Recovery, RestrictionId, TrainId, TrainReply,
+    BlockId, Command, CommandReply, Parameters, Recovery, RestrictionId, TrainId, TrainReply,
 };
 use vumara_execution::StateMachine;
 use vumara_history::Promise;
@@ -140,6 +140,24 @@ fn permit_that_survives_lost_answers_breaks_the_rules() {
         script.execute_report(1, 2);
         script.execute_move(EASTBOUND_TRAIN, 2);
     });
+}
+
+#[test]
+fn confirmation_without_a_request_since_the_recovery_breaks_durability() {
+    for has_request in [false, true] {
+        assert_detected(Promise::Durability, "is_confirmed contradicts", |script| {
+            script.recover_all();
+            if has_request {
+                script.execute_move(EASTBOUND_TRAIN, 1);
+            }
+            script.execute_command(DISPATCHER, &Command::ShowTrainHolding { train: TrainId(0) });
+            script.alter_decision(|reply| {
+                if let CommandReply::TrainHolding { is_confirmed, .. } = reply {
+                    *is_confirmed = !has_request;
+                }
+            });
+        });
+    }
 }
 
 #[test]

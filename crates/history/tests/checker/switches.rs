@@ -1,5 +1,6 @@
 //! Seeded violations of rules 31 to 34, on a line whose block 2 needs its switch in position 1.
 
+use crate::degraded_working::build_closure;
 use crate::script::{BLOCK_COUNT, CLEAR, DISPATCHER, EASTBOUND_TRAIN, OCCUPIED, Script};
 use crate::seeded_violations::assert_detected_from;
 use crate::service::Entry;
@@ -8,8 +9,8 @@ use crate::takeovers::release_in_new_session;
 use vumara_authority::SwitchDetection::{Position, Trailed, Undetected};
 use vumara_authority::{
     AuthorityEnd, BlockId, Command, CommandRefusal, CommandReply, ControllerPayload, Detection,
-    Encoding, Layout, Obstacle, Outcome, Serial, SwitchCommand, SwitchDetection, SwitchPosition,
-    SwitchReply, SwitchReport, TrainId, TrainReply,
+    Encoding, Layout, Obstacle, Outcome, Request, SegmentId, Serial, SwitchCommand,
+    SwitchDetection, SwitchPosition, SwitchReply, SwitchReport, TrainId, TrainReply,
 };
 use vumara_history::Promise;
 use vumara_protocol::{DeviceId, Input, InputHeader, InputKind};
@@ -146,9 +147,40 @@ fn command_before_a_clear_report_after_the_release_breaks_the_switches() {
 #[test]
 fn command_in_a_withheld_block_breaks_the_switches() {
     assert_detected(Promise::Switches, "withheld for train=0", |script| {
+        script.report_switch(NEEDED, None);
         release_in_new_session(script, 4);
         script.execute_report(BLOCK.0, CLEAR);
         script.alter_switch_reply(OTHER, build_execute(0, 1));
+    });
+}
+
+#[test]
+fn move_that_a_closure_has_cancelled_breaks_the_switches() {
+    assert_detected(Promise::Switches, "asks for these positions", |script| {
+        script.confirm_command(&build_move(1));
+        script.execute_command(DISPATCHER, &build_closure(1, BLOCK.0));
+        script.alter_switch_reply(OTHER, build_execute(0, 1));
+    });
+}
+
+#[test]
+fn unconfirmed_stop_without_an_old_proof_breaks_freshness() {
+    assert_detected(Promise::Freshness, "said to be unconfirmed", |script| {
+        script.report_switch(NEEDED, None);
+        script.execute_move(EASTBOUND_TRAIN, 3);
+        script.execute_report(BLOCK.0, OCCUPIED);
+        if script.is_faulty {
+            script.report_switch(Undetected, None);
+        }
+        script.execute_report(0, OCCUPIED);
+        script.min_reference_height = script.service.find_height(0);
+        let request = Request::Move {
+            path: vec![SegmentId(4)],
+            marks: 0,
+        };
+        let input = script.send_input(EASTBOUND_TRAIN, InputKind::Request, 1, &request.encode());
+        script.execute_input(input);
+        script.alter_decision(|reply: &mut TrainReply| reply.unconfirmed_mask = 1);
     });
 }
 

@@ -10,7 +10,10 @@ use vumara_authority::{
     Request, Restriction, RestrictionId, SegmentId, TrainId,
 };
 use vumara_layout::{BlockLabels, Border, LayoutChange, LinkDetails};
-use vumara_protocol::{DeviceClass, DeviceId, Input, InputHeader, InputKind};
+use vumara_protocol::{
+    DeviceClass, DeviceId, Input, InputHeader, InputKind, OPEN_CONTINUATION_FLAG,
+    encode_continued_session,
+};
 
 const TRAIN_COUNT: u32 = 4;
 
@@ -253,6 +256,17 @@ impl Workload {
             _ => {}
         }
         let (path, marks) = self.last_paths[train].clone();
+        match self.random.random_range(0..28) {
+            24 => return Request::Deregister,
+            25.. => {
+                let (path, unused) = held.split_at(self.random.random_range(0..=held.len()));
+                return Request::Release {
+                    path: path.to_vec(),
+                    unused: unused.to_vec(),
+                };
+            }
+            _ => {}
+        }
         match self.random.random_range(0..12) {
             0..4 => Request::Enter { path, marks },
             4..9 => Request::Claim { path, marks },
@@ -323,7 +337,11 @@ impl Workload {
             5 => impose(Restriction::StopAll),
             6..=9 => Command::Lift { id },
             10..=15 => Command::PermitOnSight { train, blocks },
-            16 => Command::WithdrawOnSight { train },
+            16 => match self.random.random_range(0..3) {
+                0 => Command::WithdrawOnSight { train },
+                1 => Command::WithdrawPermit { train },
+                _ => Command::WithdrawPassages { train },
+            },
             17 => Command::BeginRemoval { train },
             18..=20 => Command::CompleteRemoval { train },
             21..=23 => Command::ReinstateTrain { train },
@@ -348,7 +366,8 @@ impl Workload {
                 first_index: id.0 / 4,
             },
             45 | 46 => Command::ListRestrictionDetails { first_id: id },
-            47..=49 => Command::ShowTrainDetails { train },
+            47 | 48 => Command::ShowTrainDetails { train },
+            49 => Command::ShowTrainHolding { train },
             50..=53 => Command::Yield {
                 train,
                 block,
@@ -423,6 +442,13 @@ impl Workload {
                 (header.sequence, header.reference_height) = (0, self.random.random());
                 header.session = session.saturating_sub(self.random.random_bool(0.3).into());
                 header.generation = generation.saturating_sub(self.random.random_bool(0.2).into());
+                if matches!(roster.classify_device(device), Some(DeviceClass::Train(_)))
+                    && self.random.random_bool(0.3)
+                {
+                    header.value = OPEN_CONTINUATION_FLAG;
+                    let continued = session.saturating_sub(self.random.random_bool(0.3).into());
+                    header.reference_height = encode_continued_session(generation, continued);
+                }
                 if self.random.random_bool(0.9) {
                     return self.service.create_open(header);
                 }

@@ -1,8 +1,10 @@
 //! Seeded violations of rule 26.
 
-use crate::script::{CLEAR, DISPATCHER, EASTBOUND_TRAIN, Script, WESTBOUND_TRAIN};
+use crate::script::{CLEAR, DISPATCHER, EASTBOUND_TRAIN, OCCUPIED, Script, WESTBOUND_TRAIN};
 use crate::seeded_violations::assert_detected;
-use vumara_authority::{BlockId, Command, CommandReply, TrainId, TrainReply};
+use vumara_authority::{
+    AuthorityEnd, BlockId, Command, CommandReply, Obstacle, Outcome, TrainId, TrainReply,
+};
 use vumara_history::Promise;
 
 const TRAIN: TrainId = TrainId(0);
@@ -31,6 +33,29 @@ fn lost_yield_order_breaks_durability() {
         |script| {
             script.execute_and_forget_command(&YIELD);
             script.execute_command(DISPATCHER, &Command::ShowTrainDetails { train: TRAIN });
+        },
+    );
+}
+
+#[test]
+fn recall_of_a_train_inside_the_block_is_not_justified() {
+    assert_detected(
+        Promise::Justification,
+        "has run into the recalled",
+        |script| {
+            script.execute_move(EASTBOUND_TRAIN, 3);
+            script.execute_command(DISPATCHER, &YIELD);
+            (1..3).for_each(|block| script.execute_report(block, OCCUPIED));
+            script.execute_move(EASTBOUND_TRAIN, 3);
+            let (block, obstacle) = (
+                BlockId(2),
+                Obstacle::Held {
+                    holder: TrainId::RECALL,
+                },
+            );
+            script.alter_decision(|reply: &mut TrainReply| {
+                reply.outcome = Outcome::Accepted(AuthorityEnd::Obstructed { block, obstacle });
+            });
         },
     );
 }

@@ -177,6 +177,7 @@ fn needs_two_dispatchers(state: &State, sender: DispatcherId, command: &Command)
         | Command::WithdrawYield { .. }
         | Command::ShowSwitches { .. }
         | Command::ShowBlock { .. } => false,
+        _ => unreachable!("knows_command excludes command={command:?}"),
     }
 }
 
@@ -321,6 +322,7 @@ fn plan_effect(state: &State, header: &CommandHeader, command: &Command) -> Plan
             validate_blocks(state, &[block], 1)?;
             plan_reply(describe_block(state, header, block))
         }
+        _ => unreachable!("knows_command excludes command={command:?}"),
     }
 }
 

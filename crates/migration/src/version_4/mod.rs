@@ -126,6 +126,10 @@ impl Authority for State {
                 since_ms: self.time_ms,
             });
         }
+        self.continue_session(train)
+    }
+
+    fn continue_session(&self, train: TrainId) -> TrainReply {
         let mut reply = replies::build_train_reply(self, train, self.time_ms, Outcome::Described);
         for held_block in &mut reply.authority {
             if held_block.detection == Detection::Clear {

@@ -38,6 +38,7 @@ pub fn plan_request<'a>(state: &State, train: TrainId, request: &'a Request) -> 
         Request::Enter { marks, .. } => (MoveKind::Enter, marks),
         Request::Claim { marks, .. } => (MoveKind::Claim, marks),
         Request::Wait { marks, .. } => (MoveKind::Wait, marks),
+        _ => unreachable!("knows_request excludes request={request:?}"),
     };
     let allows_borders = kind != MoveKind::Move;
     match (record.is_registered(), path.is_empty()) {

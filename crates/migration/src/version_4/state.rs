@@ -120,6 +120,7 @@ impl State {
             fence_duration_ms: self.fences.duration_ms,
             fences: self.fences.export(),
             switches: self.switches.export(self.time_ms),
+            ..Snapshot::default()
         }
     }
 

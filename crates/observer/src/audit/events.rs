@@ -290,6 +290,8 @@ impl<'a> EventDecoder<'a> {
         let (train, new_permit, new_passages) = match command {
             Command::PermitOnSight { train, blocks } => (train, Some(&blocks[..]), None),
             Command::PermitPassage { train, blocks, .. } => (train, None, Some(&blocks[..])),
+            Command::WithdrawPermit { train } => (train, Some(&[][..]), None),
+            Command::WithdrawPassages { train } => (train, None, Some(&[][..])),
             Command::WithdrawOnSight { train } | Command::BeginRemoval { train } => {
                 (train, Some(&[][..]), Some(&[][..]))
             }
@@ -443,25 +445,40 @@ impl<'a> EventDecoder<'a> {
             let held_blocks = &mut self.held_blocks[train.0 as usize];
             before = std::mem::replace(held_blocks, blocks);
             after = held_blocks;
-            // A release ends the block's permit and passage, and a deregistration ends all of them.
-            let is_deregistered = after.is_empty() && !before.is_empty();
+            let accepted = match &detail {
+                EventDetail::Request { request, reply, .. } => {
+                    matches!(reply.outcome, Outcome::Accepted(_)).then_some((request, reply))
+                }
+                _ => None,
+            };
+            let is_deregistered = accepted.is_some_and(|(request, _)| match request {
+                Request::Deregister => true,
+                Request::Release { .. } => false,
+                _ => request.get_path().is_empty() && !before.is_empty(),
+            });
+            let unused = accepted.map_or(&[][..], |(request, _)| request.get_unused_segments());
+            let is_unused = |block: BlockId| {
+                (unused.iter()).any(|&it| {
+                    self.layout.contains_segment(it) && self.layout.segment_block(it) == block
+                })
+            };
+            // A release ends the permit and passage of a used block, and a deregistration ends all.
             let is_ended = |block: &mut BlockId| {
-                is_deregistered || (before.contains(block) && !after.contains(block))
+                is_deregistered
+                    || (before.contains(block) && !after.contains(block) && !is_unused(*block))
             };
             let OnSightBlocks { permit, passages } = &mut self.on_sight_blocks[train.0 as usize];
             for blocks in [permit, passages] {
                 subjects.blocks.extend(blocks.extract_if(.., is_ended));
             }
-            let is_accepted = matches!(&detail, EventDetail::Request { reply, .. } if matches!(reply.outcome, Outcome::Accepted(_)));
-            self.yield_orders.retain(|order| match is_accepted {
-                true if order.train == train => {
-                    after.first().is_some_and(|&rear| rear != order.block)
-                }
-                true if order.leader == Some(train) => {
-                    !is_deregistered && !after.contains(&order.block)
-                }
-                _ => true,
-            });
+            if let Some((_, reply)) = accepted {
+                self.yield_orders.retain(|order| {
+                    let is_recalled = order.train == train && reply.find_recalled_block().is_some();
+                    let has_entered = after.contains(&order.block) && !is_recalled;
+                    (order.train != train && order.leader != Some(train))
+                        || !(is_deregistered || has_entered)
+                });
+            }
         }
         subjects.blocks.extend(before.iter().chain(after));
         let list_difference = |first: &[BlockId], second: &[BlockId]| {
@@ -569,6 +586,9 @@ impl Subjects {
             | Command::ReinstateTrain { train }
             | Command::ShowTrain { train }
             | Command::ShowTrainDetails { train }
+            | Command::ShowTrainHolding { train }
+            | Command::WithdrawPermit { train }
+            | Command::WithdrawPassages { train }
             | Command::WithdrawYield { train }
             | Command::RevokeKeys {
                 device: Device::Train(train),
