@@ -28,3 +28,23 @@ At first, a change fenced only the successors of fenced blocks. Five cut-off rep
 as `recover` tells them to, and two trains were permitted the block at once (`tests/cases/lost_block_reaches_two_trains.py`). Both checkers had exempted added blocks too.
 
 Now every block that a change adds after a recovery is fenced, so new track waits 130 s once. Fencing it only while other fences exist was rejected on paper: its sensor can stay in the old epoch longer than all others.
+
+## A change that no survivor has
+
+The duration came from the links in the evidence. Five replicas can raise the time limits while the other two are down, or after the recovery, so the evidence need not have that link.
+Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Use the parameters' upper bounds whenever answers may be lost | Every recovery from 3 or 4 disks would wait 24 h instead of 130 s, or 1 h if only the lifetime counted. |
+| Trains cap the lifetime at that of their cluster file | A confirmed raise would silently have no effect. |
+| A sensor that knows a lost link withholds `Clear` for longer | Its standby may not know the link, and the old epoch can apply the change after the sensor's last report. |
+| A raise needs all 7 replicas | It covers no recovery from an audit log, or from faulty survivors only. |
+| Print the assumed lifetime, and offer an option | The operator cannot know what cut-off consoles have confirmed. |
+| **`change prepare` records a raise in `provisioning.key`, which the recovery reads** | Chosen. The record precedes the change, and no replica can hide or forge it. Lowering a limit, or raising it to an earlier value, needs no record. |
+
+## On-sight moves of a cut-off epoch
+
+No fix is possible. A passage admits its train whatever the sensor says, and the train, its dispatchers and five replicas may exchange no message with the new epoch. Their run is then the same as
+without a recovery, in which the passage must work. An expiry would not help, since those dispatchers can give another. The new epoch could only keep all track closed for ever.
+So the dispatchers confirm each train's position before the lift. Expected failure: `a_passage_of_the_old_epoch_admits_no_train_to_a_block_that_the_new_one_permits`.

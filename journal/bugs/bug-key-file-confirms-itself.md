@@ -11,3 +11,6 @@ said to separate the files, and the manual's examples confirmed from one directo
 **Not changed.** A console that is given several files can use each. A check for neighbouring files would stop no thief, who can move them.
 
 **Tests.** `a_key_file_of_two_dispatchers_stops_trains_but_cannot_confirm_itself` and `init_sends_each_dispatcher_a_separate_key_file` in `crates/cli/tests`.
+
+**No fix for two files.** Replicas see only two valid keys, whoever holds them. A console that refused a second dispatcher's file would stop nobody, since a second process or machine sends the same bytes.
+Writing the files to separate directories changes nothing for the person who runs `init`, and who can issue any key. Expected failure: `a_console_with_the_key_files_of_two_dispatchers_does_not_confirm_its_own_command`.

@@ -4,7 +4,7 @@
 
 **Cause.** The keys of added devices depend on the epoch's cluster file, and the recovery procedure did not renew that machine's copy.
 
-**Fix.** The procedure does now. An offline program cannot detect that its files are of an earlier epoch, so there is no change in the code.
+**Fix.** The procedure does now. An offline program cannot detect that its files are of an earlier epoch, so there was no change in the code. [A later fix](bug-keys-around-a-recovery-lock-devices-out.md) records the epoch.
 
 **Test.** `test_links_and_device_keys_of_a_lost_change_are_invalid` now issues the keys in a separate directory. With only the new `changes.bin` that is refused,
 and with both files the keys work. No test can fail for the missing sentence.

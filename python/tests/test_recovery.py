@@ -47,6 +47,11 @@ def test_client_with_only_the_manifest_follows_inherited_changes(tmp_path):
         config = load_cluster(cluster.directory)
         old_keys = {replica.public_key for replica in cluster.config.replicas}
         assert not old_keys & {replica.public_key for replica in config.replicas}
+        # The manifest names the stale file's link without its change of a replica.
+        assert config.configuration_number == 1
+        assert config.replicas == load_initial_cluster(cluster.directory).replicas
+        (cluster.directory / "changes.bin").unlink()
+        config = load_cluster(cluster.directory)
         assert config.configuration_number == 0
         keys = load_device_keys(cluster.directory / "devices/trains.keys", config)
         with Client(config, keys) as client:
@@ -74,6 +79,8 @@ def test_links_and_device_keys_of_a_lost_change_are_invalid(tmp_path):
         for name in ("cluster.toml", "layout.bin", "provisioning.key"):
             shutil.copy(directory / name, offline_directory)
         run_vumara(cluster, "recover --accept-data-loss --output epoch-1 old-0 old-1 old-2")
+        # The files of the ended epoch would yield the lost change's keys again.
+        run_vumara(cluster, f"keys issue --train {added_train} --output invalid.keys", 1)
         install_epoch(cluster)
 
         # Of the second change, only the replica's implementation remains, in the cluster file.

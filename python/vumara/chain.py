@@ -12,7 +12,7 @@ from .crypto import compute_hash, verify_cofactored_signature
 from .errors import ConfigError, EncodingError
 from .statement_files import try_load_stored_statements
 from .voter import QUORUM_SIZE
-from .wire import MAX_LINK_SIZE, Proof
+from .wire import MAX_LINK_SIZE, Proof, SessionOutcome
 
 CHANGES_PREAMBLE = b"VUMARACH\x02\0\0\0"
 RELEASED_CHANGES_PREAMBLE = b"VUMARACH\x01\0\0\0"
@@ -170,13 +170,29 @@ def load_cluster(path: str | os.PathLike[str]) -> Cluster:
         for encoding in strings[::2]:
             if _needs_later_epoch(cluster, encoding):
                 break
-            cluster = follow_link(cluster, encoding)
+            cluster = follow_link(cluster, _find_inherited_form(cluster, encoding))
     except _LostLinkError:
         # The file is from before a recovery. Replicas send this epoch's later links.
         return cluster
     except (OSError, EncodingError) as error:
         raise ConfigError(f"{file}: {error}") from None
     return cluster
+
+
+def _find_inherited_form(cluster: Cluster, encoding: bytes) -> bytes:
+    """Return the unsigned link that the cluster file names in place of `encoding`, or `encoding`.
+
+    A recovery removes the change of a replica, and publishes a link whose certificate it lacks.
+    """
+    signed: _SignedLink = decode_value(_SignedLink, encoding)
+    link: _Link = decode_value(_Link, bytes(signed.contents.decision))
+    decision = tuple(encode_value(_Link, dataclasses.replace(link, replica=None)))
+    for height in (link.height, *(height for _, height in cluster.kept_heights)):
+        contents = _Contents(0, 0, SessionOutcome.EXECUTED, 0, height, 0, decision)
+        unsigned = encode_value(_SignedLink, _SignedLink(link.epoch, contents, ()))
+        if compute_hash(b"vumara link", unsigned) in (cluster.inherited_links or ()):
+            return unsigned
+    return encoding
 
 
 def _needs_later_epoch(cluster: Cluster, encoding: bytes) -> bool:

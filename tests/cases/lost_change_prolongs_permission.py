@@ -91,13 +91,16 @@ def check_exclusion(arguments):
         cluster = stack.enter_context(Cluster(arguments, layout, PARAMETERS, options))
         cluster.start_replicas()
         stop_survivors(cluster)
+        provisioning = (cluster.directory / "provisioning.key").read_bytes()
         assert submit_change(cluster, parameters=RAISED_PARAMETERS).returncode == 0
         frame, stale_directory = record_link_frame(cluster), arguments.directory / "stale"
         stale_directory.mkdir()
         if not arguments.control:
             shutil.copy(cluster.directory / "changes.bin", stale_directory)
-        # If `recover` saw the lost link, the fences would last for its removal wait.
+        # If `recover` saw the lost link or its record, the fences would last for its removal wait.
         (cluster.directory / "changes.bin").unlink()
+        (cluster.directory / "key-records.toml").unlink()
+        (cluster.directory / "provisioning.key").write_bytes(provisioning)
         recover_from_survivors(cluster)
         for name in ("cluster.toml", "layout.bin"):
             shutil.copy(cluster.directory / name, stale_directory)

@@ -16,6 +16,19 @@ impl SignedLink {
         Self { epoch, certificate }
     }
 
+    /// Returns the link without signatures that the cluster file names in place of this one, if any. A
+    /// recovery removes the change of a replica, and publishes a link whose certificate it lacks.
+    pub fn find_inherited_form(&self, cluster: &Cluster) -> Option<Self> {
+        let (inheritance, mut link) = (cluster.inheritance.as_ref()?, self.decode_link().ok()?);
+        let index = (link.amendment.number as usize).checked_sub(1)?;
+        let digest = inheritance.link_digests.get(index)?;
+        link.amendment.replica = None;
+        ([link.height].into_iter())
+            .chain(inheritance.ancestors.iter().map(|it| it.height))
+            .map(|height| Self::create_unsigned(link.clone(), link.epoch, height))
+            .find(|it| it.compute_digest() == *digest)
+    }
+
     /// The digest by which a cluster file names an inherited link.
     pub fn compute_digest(&self) -> Digest {
         LINK_DOMAIN.hash_bytes(&self.encode())

@@ -5,7 +5,9 @@ mod support;
 use std::path::Path;
 
 use support::{BINARY, BLOCK_COUNT, LocalCluster, reserve_base_address, run_vumara, wait_until};
-use vumara_authority::{Layout, Parameters, Request, RestrictionId, SegmentId, SensorState};
+use vumara_authority::{
+    BlockId, Layout, Parameters, Request, RestrictionId, SegmentId, SensorState,
+};
 use vumara_client::{
     Client, DeviceHandle, Event, SensorHandle, TrainHandle, Transport, read_monotonic_us,
 };
@@ -162,6 +164,17 @@ fn start_next_epoch(cluster: &mut LocalCluster, ports: &mut PortReservations) ->
 
 #[test]
 fn two_epochs_that_both_answer_never_permit_one_block_to_two_trains() {
+    run_both_epochs(false);
+}
+
+#[test]
+#[should_panic(expected = "both trains are permitted one block")]
+fn a_passage_of_the_old_epoch_admits_no_train_to_a_block_that_the_new_one_permits() {
+    run_both_epochs(true);
+}
+
+/// With `has_passage`, the old epoch also admits the westbound train on sight to the next block.
+fn run_both_epochs(has_passage: bool) {
     let parameters = Parameters {
         permission_lifetime_ms: 5_000,
         removal_wait_ms: 6_000,
@@ -179,6 +192,16 @@ fn two_epochs_that_both_answer_never_permit_one_block_to_two_trains() {
         }
         eastbound.count_permitted_blocks() + westbound.count_permitted_blocks() == 2
     });
+
+    if has_passage {
+        let block = BlockId(BLOCK_COUNT - 2);
+        let name = old.load_layout().unwrap().block_name(block).to_string();
+        for (index, expected_status) in [(0, 4), (1, 0)] {
+            let options = format!("--cluster . --dispatcher {index} --timeout-s 60");
+            let line = format!("dispatch {options} permit-passage 1 --speed-kmh 20 {name}");
+            run_line(&files.0, &line, expected_status);
+        }
+    }
 
     let mut ports = PortReservations::default();
     let _processes = start_next_epoch(&mut cluster, &mut ports);
@@ -214,7 +237,10 @@ fn two_epochs_that_both_answer_never_permit_one_block_to_two_trains() {
             devices.run_step(7);
         }
         let counts = [&eastbound, &westbound].map(Devices::count_permitted_blocks);
-        assert!(counts[0] + counts[1] <= BLOCK_COUNT as usize, "{counts:?}");
+        assert!(
+            counts[0] + counts[1] <= BLOCK_COUNT as usize,
+            "both trains are permitted one block: {counts:?}"
+        );
         counts[0] == 7
     });
     streams.extend([sensors, eastbound, westbound].map(Devices::finish));

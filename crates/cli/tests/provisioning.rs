@@ -6,8 +6,8 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use support::LocalCluster;
-use vumara_config::{ObserverKeys, ReplicaKeys, read_device_keys};
+use support::{LocalCluster, assert_refused, run_vumara};
+use vumara_config::{ObserverKeys, ProvisioningKeys, ReplicaKeys, read_device_keys};
 use vumara_protocol::{DeviceId, DeviceKeys, KeyEntry, ReplicaId};
 
 fn run_keys(directory: &Path, line: &str) {
@@ -180,4 +180,77 @@ fn altered_records_and_a_copy_without_the_wrapping_secret_are_refused() {
         assert!(error.contains("check_value does not match"), "{error}");
         assert!(!directory.join("new.key").exists());
     }
+}
+
+#[test]
+fn a_failed_issue_records_no_revocation() {
+    let cluster = LocalCluster::create();
+    let path = cluster.directory.get_provisioning_file();
+    let before = fs::read(&path).unwrap();
+    for (options, expected) in [
+        ("--generation=1 --output=cluster.toml", "exists"),
+        ("--generation=65535 --output=new.keys", "less than 65535"),
+    ] {
+        let line = format!("keys issue --cluster=. --train=0 {options}");
+        assert_refused(
+            &run_vumara(&cluster.directory.0, line.split(' ')),
+            &[expected],
+        );
+    }
+    assert_eq!(fs::read(&path).unwrap(), before);
+}
+
+#[test]
+fn a_longer_fence_is_prepared_only_with_the_provisioning_file() {
+    let cluster = LocalCluster::create();
+    let root = &cluster.directory.0;
+    fs::rename(root.join("provisioning.key"), root.join("offline.key")).unwrap();
+    fs::write(root.join("limits.toml"), "removal_wait_ms = 200000").unwrap();
+    let prepare_change = |option: &[&str]| {
+        let line = "change prepare --cluster=. --parameters=limits.toml --output=limits.change";
+        run_vumara(root, line.split(' ').chain(option.iter().copied()))
+    };
+    assert_refused(&prepare_change(&[]), &["the provisioning file must record"]);
+    assert!(!root.join("limits.change").exists());
+    assert!(
+        prepare_change(&["--provisioning=offline.key"])
+            .status
+            .success()
+    );
+    let keys = ProvisioningKeys::load(&root.join("offline.key"), cluster.config.cluster_id);
+    assert_eq!(keys.unwrap().recovery.fence_duration_ms, 210_000);
+}
+
+#[test]
+fn no_key_that_depends_on_an_ended_epoch_is_issued() {
+    let cluster = LocalCluster::create();
+    let run_line = |line: &str| run_vumara(&cluster.directory.0, line.split(' '));
+    let output = run_line("recover --cluster=. --accept-data-loss --output=epoch-1 replica-0/data");
+    assert!(output.status.success(), "{output:?}");
+    let output = run_line("keys renew-replica --cluster=. --replica=0 --output=new.key");
+    assert_refused(&output, &["epoch=0 has ended"]);
+    run_keys(&cluster.directory.0, "issue --train=0 --output=train.keys");
+    assert!(
+        run_line("recover install --cluster=. epoch-1")
+            .status
+            .success()
+    );
+    renew_replica(&cluster.directory.0, "new.key");
+}
+
+#[test]
+#[should_panic(expected = "one console has confirmed its own command")]
+fn a_console_with_the_key_files_of_two_dispatchers_does_not_confirm_its_own_command() {
+    let cluster = LocalCluster::start();
+    let confirm_command = |dispatcher: u32| {
+        let line = format!("dispatch --cluster=. --dispatcher={dispatcher} revoke-keys train 0");
+        run_vumara(&cluster.directory.0, line.split(' '))
+            .status
+            .code()
+    };
+    assert_eq!(confirm_command(0), Some(4));
+    assert!(
+        confirm_command(1) != Some(0),
+        "one console has confirmed its own command"
+    );
 }

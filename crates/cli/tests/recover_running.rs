@@ -154,11 +154,12 @@ fn a_train_and_an_observer_follow_2_recoveries_with_changes_and_new_recovery_key
         names.any(|path| path.extension().is_some_and(|it| it == "replacement"))
     });
     // The manifest inherits the first change without its replica part.
-    let output = run_vumara(
-        &root,
-        "change prepare --cluster=. --add-trains=1 --output=early".split(' '),
-    );
-    assert_refused(&output, &["change sync"]);
+    assert_eq!(ClusterConfig::load(&root).unwrap().number(), 1);
+    fs::remove_file(root.join("changes.bin")).unwrap();
+    for action in ["prepare --add-trains=1", "export-layout"] {
+        let line = format!("change {action} --cluster=. --output=early");
+        assert_refused(&run_vumara(&root, line.split(' ')), &["change sync"]);
+    }
     run_line(&root, "change sync --cluster=.");
     apply_change(&root, "--add-trains=1");
     run_line(
@@ -510,4 +511,36 @@ fn root_leaves_files_that_the_service_user_can_use() {
         let names = list_foreign_files(&cluster.get_replica_path(index, ""), USER);
         assert!(names.is_empty(), "{names:?}");
     }
+}
+
+#[test]
+fn running_replicas_keep_the_statements_of_a_replaced_file_and_drop_lost_recovery_keys() {
+    let cluster = LocalCluster::start();
+    let (root, mut config) = (cluster.directory.0.clone(), cluster.config.clone());
+    let copy_to_replica = |source: &str, name| {
+        let staged = cluster.get_replica_path(0, "staged");
+        fs::copy(root.join(source), &staged).unwrap();
+        fs::rename(staged, cluster.get_replica_path(0, name)).unwrap();
+    };
+    config.recovery_keys = None;
+    vumara_config::replace_toml(&config.path, vumara_config::Visibility::Public, &config).unwrap();
+    run_line(&root, "keys create-recovery --cluster=. --output=second");
+    let keys = "--recovery-key=second/recovery-0.key --recovery-key=second/recovery-1.key";
+    run_line(
+        &root,
+        &format!("keys replace-recovery --cluster=. {keys} --output=third"),
+    );
+    copy_to_replica("cluster.toml", "cluster.toml");
+    copy_to_replica("third/recovery.bin", "recovery.bin");
+    let state = ClusterConfig::load(&root)
+        .unwrap()
+        .to_recovery_state()
+        .unwrap();
+    wait_until(
+        "the replica has verified a statement of the new keys",
+        || fetch_state(&cluster, 0, state) == (state.keys.key_set + 1, 0),
+    );
+    wait_until("the replica has stored it", || {
+        cluster.get_replica_path(0, "data/recovery.bin").exists()
+    });
 }

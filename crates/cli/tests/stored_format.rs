@@ -95,6 +95,7 @@ fn check_recovery(config: &ClusterConfig, data_directory: &Path, snapshot: &Snap
         changes: Vec::new(),
         later_links: Vec::new(),
         highest_epoch: 0,
+        statements: Vec::new(),
     };
     let directory = tempfile::tempdir().unwrap();
     copy_directory(data_directory, &directory.path().join("data"));

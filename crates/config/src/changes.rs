@@ -135,10 +135,13 @@ impl ClusterConfig {
 
     /// Verifies and applies `change` if it is the next one. Of a known change, it takes the
     /// layout's difference and the roles if those were missing.
-    pub fn add_change(&mut self, change: PublishedChange) -> Result<(), ChainError> {
-        let amendment = change.signed_link.decode_link()?.amendment;
+    pub fn add_change(&mut self, mut change: PublishedChange) -> Result<(), ChainError> {
         let mut chain = self.to_chain();
-        change.signed_link.check_inheritance(chain.current())?;
+        if let Err(error) = change.signed_link.check_inheritance(chain.current()) {
+            change.signed_link =
+                (change.signed_link.find_inherited_form(chain.current())).ok_or(error)?;
+        }
+        let amendment = change.signed_link.decode_link()?.amendment;
         let index = (amendment.number as usize).wrapping_sub(1);
         if let Some(known) = (self.history.as_mut()).and_then(|it| it.changes.get_mut(index)) {
             if known.signed_link.decode_link()?.amendment != amendment {

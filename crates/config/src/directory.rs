@@ -8,6 +8,8 @@ use vumara_protocol::ReplicaId;
 pub struct ClusterDirectory(pub PathBuf);
 
 impl ClusterDirectory {
+    /// With the number of an epoch, names the directories that have the files which it has replaced.
+    pub const EPOCH_BACKUP_PREFIX: &str = "before-epoch-";
     /// The public [`crate::ClusterConfig`].
     pub const CLUSTER_FILE: &str = "cluster.toml";
     /// The track.

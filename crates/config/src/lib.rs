@@ -33,7 +33,7 @@ pub use network::{
 };
 pub use observer::{ObserverKeys, derive_observer_key};
 pub use prepare::{read_change_file, write_change_file};
-pub use provisioning::{OBSERVER_DEVICE, ProvisioningKeys};
+pub use provisioning::{OBSERVER_DEVICE, ProvisioningKeys, RecoveryRecord};
 pub use provisioning_file::ProvisioningFile;
 pub use recovery_key::RecoveryKey;
 pub use statements::{StatementLog, read_statements, write_statements};

@@ -84,6 +84,30 @@ struct KeyRecords {
     issued_ranges: Vec<KeyRange>,
     #[serde(default, skip_serializing_if = "IssuedGenerations::is_empty")]
     issued_generations: IssuedGenerations,
+    #[serde(default, skip_serializing_if = "RecoveryRecord::is_empty")]
+    recovery: RecoveryRecord,
+}
+
+/// What a recovery must know even if no replica's disk shows it. Neither field ever decreases.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RecoveryRecord {
+    /// The highest epoch that 2 recovery keys have signed in a run of `vumara recover`.
+    pub signed_epoch: u32,
+    /// The longest fence that a prepared change or a recovery has needed.
+    pub fence_duration_ms: u64,
+}
+
+impl RecoveryRecord {
+    fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Raises each field to that of `other`.
+    pub fn merge_record(&mut self, other: Self) {
+        self.signed_epoch = self.signed_epoch.max(other.signed_epoch);
+        self.fence_duration_ms = self.fence_duration_ms.max(other.fence_duration_ms);
+    }
 }
 
 fn append_range(message: &mut Vec<u8>, range: &KeyRange) {
@@ -107,6 +131,12 @@ impl KeyRecords {
             for range in Vec::from(self.issued_generations.clone()) {
                 append_range(&mut message, &range);
             }
+        }
+        if !self.recovery.is_empty() {
+            // The odd length distinguishes this from a range.
+            message.extend(self.recovery.signed_epoch.to_le_bytes());
+            message.extend(self.recovery.fence_duration_ms.to_le_bytes());
+            message.push(0);
         }
         KEY_RECORDS_DOMAIN.hash_bytes(&message)
     }
@@ -139,6 +169,9 @@ pub struct ProvisioningKeys {
     /// What a recovery knows about revocations that it has lost.
     #[serde(default, skip_serializing_if = "IssuedGenerations::is_empty")]
     pub issued_generations: IssuedGenerations,
+    /// What it knows about lost changes and epochs.
+    #[serde(default, skip_serializing_if = "RecoveryRecord::is_empty")]
+    pub recovery: RecoveryRecord,
 }
 
 impl ProvisioningKeys {
@@ -158,6 +191,7 @@ impl ProvisioningKeys {
             issued_ranges: Vec::new(),
             renewals: Vec::new(),
             issued_generations: IssuedGenerations::default(),
+            recovery: RecoveryRecord::default(),
         }
     }
 
@@ -184,6 +218,7 @@ impl ProvisioningKeys {
             renewals: (self.renewals.iter().map(|it| (it.replica, it.public_key))).collect(),
             issued_ranges: self.issued_ranges.clone(),
             issued_generations: self.issued_generations.clone(),
+            recovery: self.recovery,
         };
         records.check_value = records.compute_check_value(wrapping_secret);
         replace_toml(path, Visibility::Public, &records)
@@ -210,6 +245,7 @@ impl ProvisioningKeys {
                 (self.renewals).push(Renewal::derive(&secret, replica, public_key));
             }
         }
+        self.recovery.merge_record(records.recovery);
         for (device, range) in records.issued_generations.iter_ranges() {
             self.issued_generations.raise_range(device, range);
         }

@@ -98,6 +98,16 @@ impl RecoveryKey {
                 record.epoch,
                 record.epoch.saturating_add(1)
             )
+        } else if let Some(record) = content.signed_manifest
+            && statement.epoch < record.epoch
+        {
+            // A device that accepted this replacement first would refuse that manifest for good.
+            format!(
+                "this key has signed the manifest of epoch={}, but the replacement is for epoch={}: run \
+                 `vumara recover install --cluster FILE DIRECTORY`, and begin the replacement again. If that \
+                 manifest was abandoned, use the other two keys",
+                record.epoch, statement.epoch
+            )
         } else {
             return Ok(());
         };

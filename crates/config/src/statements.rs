@@ -5,7 +5,8 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use vumara_protocol::{
-    RECOVERY_QUORUM, RecoveryState, RecoveryStatement, ReplicaId, SignedStatement, StatementContent,
+    RECOVERY_QUORUM, RecoveryKeys, RecoveryState, RecoveryStatement, ReplicaId, SignedStatement,
+    StatementContent,
 };
 
 use crate::{
@@ -72,6 +73,11 @@ impl StatementLog {
         let adopted = (adopted.into_iter().flatten()).filter_map(|it| it.read_statement().ok());
         log.add_stored(read_statements(&path)?.into_iter().chain(adopted).collect());
         Ok(Some(log))
+    }
+
+    /// Returns the keys of the cluster file.
+    pub fn get_initial_keys(&self) -> RecoveryKeys {
+        self.initial.keys
     }
 
     /// The state after all statements.

@@ -20,7 +20,7 @@ const STATEMENT_DOMAIN: HashDomain = HashDomain::new("vumara recovery statement"
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RecoveryKeys {
-    /// 0 at first, and one more after each replacement.
+    /// 0 at first, and one more after each replacement. Keys that are created later begin above all earlier ones.
     pub key_set: u32,
     /// Distinct Ed25519 keys.
     pub public_keys: [PublicKey; RECOVERY_KEY_COUNT],

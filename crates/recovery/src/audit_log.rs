@@ -8,7 +8,7 @@ use vumara_authority::Configuration;
 use vumara_change::{PublishedChange, SignedLink};
 use vumara_consensus::BatchChain;
 use vumara_execution::Implementation;
-use vumara_protocol::{Batch, BatchId, Certificate, Cluster, SnapshotImage};
+use vumara_protocol::{Batch, BatchId, Certificate, Cluster, SignedStatement, SnapshotImage};
 
 use super::genesis::execute_chain;
 
@@ -33,6 +33,8 @@ pub struct AuditTail {
     pub later_links: Vec<SignedLink>,
     /// The highest epoch of any segment.
     pub highest_epoch: u32,
+    /// The unverified statements of the recovery keys that it has stored.
+    pub statements: Vec<SignedStatement>,
 }
 
 impl AuditTail {
@@ -112,6 +114,7 @@ mod tests {
             changes: Vec::new(),
             later_links: Vec::new(),
             highest_epoch: 0,
+            statements: Vec::new(),
         };
         let choose_tip = |base, tick| {
             let chain = BatchChain {

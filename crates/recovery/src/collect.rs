@@ -16,7 +16,9 @@ use vumara_protocol::{ClusterId, PublicKey, ReplicaId, SignedStatement};
 use vumara_server::{LAST_MOVE_FILE, ReplicaConfig, StopMarker};
 use vumara_storage::{Salvage, UpgradeFile};
 
-use crate::machine::{ServiceOwner, get_new_key_name, lock_data_directory};
+use crate::ServiceOwner;
+use crate::machine::{get_new_key_name, lock_data_directory};
+use crate::settings::SharedSettings;
 
 /// How many keys of discarded epochs are retired from each machine's evidence, and from unverified
 /// links. That covers 36 recoveries, and bounds what a faulty machine can add to the manifest.
@@ -45,6 +47,8 @@ struct NewKey {
     used_keys: Vec<PublicKey>,
     /// `None` if the machine has lost its key file.
     offer: Option<KeyOffer>,
+    #[serde(default, skip_serializing_if = "SharedSettings::is_default")]
+    settings: SharedSettings,
 }
 
 /// The unverified keys in all directories of evidence.
@@ -52,6 +56,8 @@ struct NewKey {
 pub(super) struct CollectedKeys {
     pub offers: BTreeMap<ReplicaId, KeyOffer>,
     pub used_keys: Vec<PublicKey>,
+    /// Those of each machine.
+    pub settings: Vec<SharedSettings>,
 }
 
 /// The result of [`collect_evidence`].
@@ -69,17 +75,21 @@ pub struct CollectionReport {
 /// Stops the replica for good, and creates `output_directory`, with the readable files of its data
 /// directory and its new public key. That directory contains no secret, and appears when it is complete.
 pub fn collect_evidence(config_path: &Path, output_directory: &Path) -> Result<CollectionReport> {
-    let config = ReplicaConfig::load(config_path)?.resolve_paths(config_path);
-    let cluster = ClusterConfig::load_initial(&config.cluster_file)?;
+    let owner = ServiceOwner::find_for_replica(config_path)?;
+    let (config, cluster) = owner.run_unprivileged(|| {
+        let config = ReplicaConfig::load(config_path)?.resolve_paths(config_path);
+        let cluster = ClusterConfig::load_initial(&config.cluster_file)?;
+        Ok((config, cluster))
+    })?;
     let staging = create_staging_directory(output_directory, config.replica_index)?;
     let mut errors = Vec::new();
-    let marker = match StopMarker::create(&config, cluster.epoch) {
+    let marker = match owner.run_unprivileged(|| Ok(StopMarker::create(&config, cluster.epoch)))? {
         Ok(marker) => Some(marker),
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
             _ = fs::remove_dir(&staging);
             let directory = config.key_file.with_file_name(".");
             bail!(
-                "cannot write to {}: run this as its owner, or as root",
+                "cannot write to {}: it must belong to the replica's user. Run this as that user, or as root",
                 directory.display()
             );
         }
@@ -92,27 +102,30 @@ pub fn collect_evidence(config_path: &Path, output_directory: &Path) -> Result<C
         }
     };
     let data_directory = &config.data_directory;
-    let _lock = (data_directory
-        .exists()
-        .then(|| lock_data_directory(data_directory)))
-    .transpose()?;
-    let paths =
-        list_data_files(data_directory).inspect_err(|error| errors.push(format!("{error:#}")));
+    let _lock = owner.run_unprivileged(|| {
+        (data_directory
+            .exists()
+            .then(|| lock_data_directory(data_directory)))
+        .transpose()
+    })?;
+    let paths = (owner.run_unprivileged(|| list_data_files(data_directory)))
+        .inspect_err(|error| errors.push(format!("{error:#}")));
     for path in paths.unwrap_or_default() {
         // A failed read is damage, which a recovery tolerates. A failed write would lose evidence.
-        match fs::read(&path) {
+        match owner.run_unprivileged(|| Ok(fs::read(&path)))? {
             Ok(bytes) => write_file(&move_path(&path, &staging), &bytes[..])?,
             Err(error) => errors.push(format!("cannot read {}: {error}", path.display())),
         }
     }
     if let Some(mut log) = cluster.to_recovery_state().map(StatementLog::new) {
-        log.add_stored(read_machine_statements(&config));
+        log.add_stored(owner.run_unprivileged(|| Ok(read_machine_statements(&config)))?);
         write_statements(
             &staging.join(ClusterDirectory::STATEMENTS_FILE),
             log.statements(),
         )?;
     }
-    let offer = create_new_key_file(&config).inspect_err(|error| {
+    let offer = owner.run_unprivileged(|| create_new_key_file(&config));
+    let offer = offer.inspect_err(|error| {
         errors.push(format!(
             "{error:#}, so `vumara recover` will create its key file"
         ));
@@ -130,6 +143,7 @@ pub fn collect_evidence(config_path: &Path, output_directory: &Path) -> Result<C
                 .copied(),
         ),
         offer: offer.ok(),
+        settings: SharedSettings::from_config(&config),
     };
     write_toml(&staging.join(NEW_KEY_FILE), Visibility::Public, &new_key)?;
     (fs::rename(&staging, output_directory).and_then(|()| sync_parent_directory(&staging)))
@@ -169,7 +183,6 @@ fn create_new_key_file(config: &ReplicaConfig) -> Result<KeyOffer> {
     let public_key = keys.to_signing_key().public_key();
     let path = config.key_file.with_file_name(get_new_key_name(public_key));
     write_toml(&path, Visibility::Secret, &keys)?;
-    ServiceOwner::find(config).take_paths([path])?;
     Ok(KeyOffer {
         public_key,
         previous_key,
@@ -229,6 +242,7 @@ pub(super) fn read_new_keys(
     for (replica, (_, key)) in files {
         keys.offers.extend(key.offer.map(|offer| (replica, offer)));
         (keys.used_keys).extend(key.used_keys.iter().take(MAX_UNVERIFIED_KEY_COUNT));
+        keys.settings.push(key.settings);
     }
     Ok(keys)
 }
@@ -259,7 +273,8 @@ pub(super) fn copy_file(source: &Path, destination: &Path) -> Result<(), ConfigE
     write_file(destination, input)
 }
 
-fn write_file(path: &Path, mut content: impl io::Read) -> Result<(), ConfigError> {
+/// Atomically and durably replaces the public file at `path`.
+pub(super) fn write_file(path: &Path, mut content: impl io::Read) -> Result<(), ConfigError> {
     replace_file(path, Visibility::Public, |writer| {
         io::copy(&mut content, writer).map(drop)
     })

@@ -30,6 +30,8 @@ pub struct Stops {
     pub stop_order: RestrictionId,
     /// The stops of held blocks with a permit or passage, by ascending train. Empty if no answer can be lost.
     pub on_sight_stops: Vec<OnSightStop>,
+    /// The restrictions of earlier recoveries that nobody has lifted.
+    pub earlier_stops: Vec<RestrictionId>,
 }
 
 /// The last state of the old epoch.
@@ -95,6 +97,11 @@ fn list_stops(genesis: &StateMachine, epoch: u32) -> Result<Stops> {
     Ok(Stops {
         stop_order: stop_order.context("the genesis has no stop order")?,
         on_sight_stops,
+        earlier_stops: Vec::from_iter(
+            (snapshot.restrictions.iter().rev())
+                .filter(|it| it.owner == Recovery::OWNER && it.creation.serial.epoch != epoch)
+                .map(|it| it.id),
+        ),
     })
 }
 

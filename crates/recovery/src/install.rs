@@ -4,6 +4,7 @@
 //! until the end, so an interrupted run can be repeated. A new log states that the replica has never
 //! voted, so it is created only while the new key is inactive.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -15,12 +16,14 @@ use vumara_config::{
     replace_file, sync_parent_directory, write_statements,
 };
 use vumara_execution::read_snapshot_version;
-use vumara_protocol::{ReplicaId, SignedStatement, SnapshotImage};
+use vumara_protocol::{PublicKey, ReplicaId, SignedStatement, SnapshotImage};
 use vumara_server::{ReplicaConfig, StopMarker, get_storage_identity};
+use vumara_service::upgrade::ProgramStore;
 use vumara_storage::{DataDirectory, FileSystem, LogOptions, OsFileSystem, Salvage};
 
-use crate::collect::{copy_file, list_data_files, move_path, read_machine_statements};
-use crate::machine::{ServiceOwner, get_new_key_name, list_new_key_files, lock_data_directory};
+use crate::ServiceOwner;
+use crate::collect::{copy_file, list_data_files, move_path, read_machine_statements, write_file};
+use crate::machine::{get_new_key_name, list_new_key_files, lock_data_directory};
 use crate::signing::check_signatures;
 use crate::upgrades::pin_running_program;
 
@@ -46,8 +49,11 @@ pub struct InstallationReport {
     pub has_other_recovery_keys: bool,
 }
 
-/// An output directory of [`crate::recover_cluster`], whose files are complete and signed.
+/// An output directory of [`crate::recover_cluster`], whose files are complete and signed. It is in
+/// memory, since the service's user may not read that directory.
 struct Source {
+    /// The contents of the cluster file, the layout and the genesis, by name.
+    files: BTreeMap<&'static str, Vec<u8>>,
     cluster: ClusterConfig,
     statements: Vec<SignedStatement>,
 }
@@ -66,14 +72,28 @@ impl Source {
         let statements =
             read_statements(&(cluster.path).with_file_name(ClusterDirectory::STATEMENTS_FILE))?;
         check_signatures(&cluster, &statements)?;
+        let mut files = BTreeMap::new();
+        for name in [
+            ClusterDirectory::CLUSTER_FILE,
+            ClusterDirectory::LAYOUT_FILE,
+            ClusterDirectory::GENESIS_FILE,
+        ] {
+            let path = cluster.path.with_file_name(name);
+            files.insert(name, read_file(&path)?);
+        }
         Ok(Self {
+            files,
             cluster,
             statements,
         })
     }
 
     fn get_backup_name(&self) -> String {
-        format!("before-epoch-{}", self.cluster.epoch)
+        format!(
+            "{}{}",
+            ClusterDirectory::EPOCH_BACKUP_PREFIX,
+            self.cluster.epoch
+        )
     }
 
     /// Fails unless the epoch may replace the one in `cluster_file`, whose machine has `statements`.
@@ -132,12 +152,7 @@ impl Source {
         })
     }
 
-    /// Returns the paths that it has written.
-    fn replace_public_files(
-        &self,
-        cluster_file: &Path,
-        log: Option<StatementLog>,
-    ) -> Result<Vec<PathBuf>> {
+    fn replace_public_files(&self, cluster_file: &Path, log: Option<StatementLog>) -> Result<()> {
         let backup_directory = cluster_file.with_file_name(self.get_backup_name());
         let files = Vec::from_iter(
             (PUBLIC_FILES
@@ -156,22 +171,32 @@ impl Source {
                 copy_file(path, &backup_directory.join(name))?;
             }
         }
+        // A machine that has adopted the epoch by itself may have changes of it. A damaged file has none.
+        let mut newest = self.cluster.clone();
+        _ = newest.read_changes(&cluster_file.with_file_name(ClusterDirectory::CHANGES_FILE));
         for (name, path) in &files {
-            let source = self.cluster.path.with_file_name(name);
-            match &log {
-                Some(log) if *name == ClusterDirectory::STATEMENTS_FILE => {
+            match (*name, &log) {
+                (ClusterDirectory::STATEMENTS_FILE, Some(log)) => {
                     write_statements(path, log.statements())?;
                 }
-                _ if source.exists() => copy_file(&source, path)?,
+                (ClusterDirectory::CHANGES_FILE, _) if newest.number() > 0 => {
+                    newest.write_changes(path)?;
+                }
+                _ if self.files.contains_key(name) => write_file(path, &self.files[name][..])?,
                 _ if path.exists() => remove_file(path)?,
                 _ => {}
             }
         }
-        let backups = Vec::from_iter(files.iter().map(|(name, _)| backup_directory.join(name)));
-        let paths = files.into_iter().map(|(_, path)| path);
-        Ok(Vec::from_iter(
-            paths.chain(backups).chain([backup_directory]),
-        ))
+        Ok(())
+    }
+
+    fn create_report(&self, replica: Option<ReplicaId>, cluster_file: &Path) -> InstallationReport {
+        InstallationReport {
+            replica,
+            epoch: self.cluster.epoch,
+            backup_name: self.get_backup_name(),
+            has_other_recovery_keys: self.is_refused_by(cluster_file),
+        }
     }
 }
 
@@ -189,18 +214,15 @@ pub fn install_public_files(cluster_file: &Path, source: &Path) -> Result<Instal
         );
     }
     let source = Source::load(source)?;
-    let stored = read_statements(&cluster_file.with_file_name(ClusterDirectory::STATEMENTS_FILE));
-    let log = source.check_succession(cluster_file, stored.unwrap_or_default())?;
-    let has_other_recovery_keys = source.is_refused_by(cluster_file);
-    // Later changes may have followed a complete installation.
-    if !source.is_installed_at(cluster_file) {
-        source.replace_public_files(cluster_file, log)?;
-    }
-    Ok(InstallationReport {
-        replica: None,
-        epoch: source.cluster.epoch,
-        backup_name: source.get_backup_name(),
-        has_other_recovery_keys,
+    ServiceOwner::find_for_paths(&[cluster_file]).run_unprivileged(|| {
+        let stored =
+            read_statements(&cluster_file.with_file_name(ClusterDirectory::STATEMENTS_FILE));
+        let log = source.check_succession(cluster_file, stored.unwrap_or_default())?;
+        let report = source.create_report(None, cluster_file);
+        if !source.is_installed_at(cluster_file) {
+            source.replace_public_files(cluster_file, log)?;
+        }
+        Ok(report)
     })
 }
 
@@ -226,6 +248,46 @@ pub fn install_epoch(config_path: &Path, source_directory: &Path) -> Result<Inst
         })?;
     check_genesis_version(&ClusterConfig::load_installed(source_directory)?.load_genesis()?)?;
     let source = Source::load(source_directory)?;
+    let public_key = (source.cluster.get_replica(default_config.replica_index)).public_key;
+    let key_file = source_directory.join(get_new_key_name(public_key));
+    let supplied_key = (key_file.exists())
+        .then(|| read_key_file(&key_file, public_key))
+        .transpose()?;
+
+    let owner = ServiceOwner::find_for_replica(config_path)?;
+    let directory = config_path.with_file_name(".");
+    let is_same_directory =
+        |it: &Path| fs::canonicalize(source_directory).ok() == fs::canonicalize(it).ok();
+    ensure!(
+        !is_same_directory(&directory),
+        "--config {} must be outside {}",
+        config_path.display(),
+        source_directory.display()
+    );
+    // Root may have created these, for example as mount points.
+    if !config_path.exists() && supplied_key.is_some() {
+        (fs::create_dir_all(config_path.with_file_name("")))
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+        owner.take_directory(&directory)?;
+    }
+    owner.take_directory(&directory.join(&default_config.data_directory))?;
+    owner.take_directory(ProgramStore::new(&directory).directory())?;
+    let (report, markers) = owner
+        .run_unprivileged(|| replace_files(config_path, &source, &default_config, supplied_key))?;
+    // Another machine with this key and a new log would be a second copy of the replica.
+    _ = fs::remove_file(key_file);
+    owner.run_unprivileged(|| (markers.iter()).try_for_each(|it| remove_file(&it.path)))?;
+    Ok(report)
+}
+
+/// Installs `source`, and returns the markers that still keep the replica stopped, with the newest last.
+/// `supplied_key` is the content of the key file that `source` has for it.
+fn replace_files(
+    config_path: &Path,
+    source: &Source,
+    default_config: &ReplicaConfig,
+    supplied_key: Option<Vec<u8>>,
+) -> Result<(InstallationReport, Vec<StopMarker>)> {
     let (cluster, replica) = (&source.cluster, default_config.replica_index);
     let is_new_machine = !config_path.exists();
     let config = match is_new_machine {
@@ -236,74 +298,47 @@ pub fn install_epoch(config_path: &Path, source_directory: &Path) -> Result<Inst
     ensure!(
         config.replica_index == replica,
         "{} is for replica={replica}, but {} has replica_index={}",
-        source_directory.display(),
+        cluster.path.with_file_name("").display(),
         config_path.display(),
         config.replica_index
     );
     let key_directory = config.key_file.with_file_name(".");
-    ensure!(
-        fs::canonicalize(source_directory).ok() != fs::canonicalize(&key_directory).ok(),
-        "--config {} must be outside {}",
-        config_path.display(),
-        source_directory.display()
-    );
     let log = source.check_succession(&config.cluster_file, read_machine_statements(&config))?;
-    let new_key_file = find_new_key_file(&config, cluster, source_directory)?;
-    let has_other_recovery_keys = source.is_refused_by(&config.cluster_file);
+    let new_key = read_new_key(&config, cluster, supplied_key)?;
+    let report = source.create_report(Some(replica), &config.cluster_file);
 
-    let owner = ServiceOwner::find(&config);
     for directory in [&config.key_file, &config.cluster_file].map(|it| it.with_file_name("")) {
         (fs::create_dir_all(&directory))
             .with_context(|| format!("cannot create {}", directory.display()))?;
     }
     let marker = (StopMarker::create(&config, cluster.epoch - 1))
         .with_context(|| format!("cannot write to {}", key_directory.display()))?;
-    let mut written_paths = vec![config.key_file.clone(), config.data_directory.clone()];
     if is_new_machine {
-        // It may be a mount point, which root has created.
-        owner.take_paths([key_directory.clone()])?;
         default_config.save(config_path)?;
     }
     OsFileSystem.create_directory(&config.data_directory)?;
     let old_data = lock_data_directory(&config.data_directory)?;
-    written_paths.extend(source.replace_public_files(&config.cluster_file, log)?);
-    if let Some(path) = &new_key_file {
-        replace_data(&config, &source, old_data)?;
-        let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    source.replace_public_files(&config.cluster_file, log)?;
+    if let Some(bytes) = new_key {
+        replace_data(&config, source, old_data)?;
         replace_file(&config.key_file, Visibility::Secret, |it| {
             it.write_all(&bytes)
         })?;
     }
-    let backup_name = source.get_backup_name();
-    let data_backup = config.data_directory.join(&backup_name);
-    let pinned_keys = ClusterConfig::get_pinned_keys_file(&config.data_directory, cluster.epoch);
-    written_paths.extend(list_data_files(&config.data_directory)?);
-    written_paths.extend([config_path.to_owned(), data_backup, pinned_keys]);
-    written_paths.extend(pin_running_program(config_path, &config)?);
-    owner.take_paths(written_paths)?;
-    // Another machine with this key and a new log would be a second copy of the replica.
-    _ = fs::remove_file(
-        source_directory.join(get_new_key_name(cluster.get_replica(replica).public_key)),
-    );
+    pin_running_program(config_path, &config)?;
     (list_new_key_files(&key_directory)?.iter()).try_for_each(|path| remove_file(path))?;
     let mut markers = StopMarker::list_all(&config)?;
     markers.sort_by_key(|it| it.epoch == marker.epoch);
-    (markers.iter()).try_for_each(|marker| remove_file(&marker.path))?;
-    Ok(InstallationReport {
-        replica: Some(replica),
-        epoch: cluster.epoch,
-        backup_name,
-        has_other_recovery_keys,
-    })
+    Ok((report, markers))
 }
 
-/// Returns the inactive key file that `cluster` lists for the replica, or `None` if an interrupted
-/// installation has activated it.
-fn find_new_key_file(
+/// Returns the content of the inactive key file that `cluster` lists for the replica, or `None` if an
+/// interrupted installation has activated it.
+fn read_new_key(
     config: &ReplicaConfig,
     cluster: &ClusterConfig,
-    source_directory: &Path,
-) -> Result<Option<PathBuf>> {
+    supplied_key: Option<Vec<u8>>,
+) -> Result<Option<Vec<u8>>> {
     let (replica, epoch) = (config.replica_index, cluster.epoch);
     let markers = StopMarker::list_all(config).unwrap_or_default();
     if let Some(marker) = markers.iter().find(|marker| marker.epoch >= epoch) {
@@ -314,11 +349,8 @@ fn find_new_key_file(
         );
     }
     let public_key = cluster.initial().get_replica(replica).public_key;
-    let has_key = |path: &Path| {
-        ReplicaKeys::load(path).map(|keys| keys.to_signing_key().public_key() == public_key)
-    };
     let installed_epoch = ClusterConfig::load_initial(&config.cluster_file).map(|it| it.epoch);
-    let is_key_active = has_key(&config.key_file).unwrap_or(false);
+    let is_key_active = read_key_file(&config.key_file, public_key).is_ok();
     let has_log = ClusterConfig::get_pinned_keys_file(&config.data_directory, epoch).exists();
     let is_installed = installed_epoch.is_ok_and(|it| it == epoch);
     ensure!(
@@ -334,24 +366,32 @@ fn find_new_key_file(
         return Ok(None);
     }
     let name = get_new_key_name(public_key);
-    let paths = [
-        config.key_file.with_file_name(&name),
-        source_directory.join(&name),
-    ];
-    let Some(path) = paths.iter().find(|path| path.exists()) else {
-        bail!(
-            "{name} is neither beside {} nor in {}. If it is lost, recover again with --renew-replica \
-             {replica}, or replace that replica's key once the others run",
-            config.key_file.display(),
-            source_directory.display()
-        );
-    };
+    let path = config.key_file.with_file_name(&name);
+    if path.exists() {
+        return read_key_file(&path, public_key).map(Some);
+    }
     ensure!(
-        has_key(path)?,
+        supplied_key.is_some(),
+        "{name} is neither beside {} nor in {}. If it is lost, recover again with --renew-replica \
+         {replica}, or replace that replica's key once the others run",
+        config.key_file.display(),
+        cluster.path.with_file_name("").display()
+    );
+    Ok(supplied_key)
+}
+
+/// Returns the content of the key file at `path`, which must be that of `public_key`.
+fn read_key_file(path: &Path, public_key: PublicKey) -> Result<Vec<u8>> {
+    ensure!(
+        ReplicaKeys::load(path)?.to_signing_key().public_key() == public_key,
         "{}: signing_seed does not match the file's name",
         path.display()
     );
-    Ok(Some(path.clone()))
+    read_file(path)
+}
+
+fn read_file(path: &Path) -> Result<Vec<u8>> {
+    fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Moves the old epoch's data aside, and creates the new log.

@@ -7,13 +7,17 @@
 mod audit_log;
 mod collect;
 mod conflicts;
+mod epochs;
+mod fence_record;
 mod generations;
 mod genesis;
 mod install;
 mod machine;
 mod manifest;
 mod output;
+mod owner;
 mod reconstruction;
+mod settings;
 mod signing;
 mod survivor;
 mod switches;
@@ -28,18 +32,21 @@ use std::sync::Arc;
 use anyhow::{Result, anyhow, ensure};
 use vumara_authority::Recovery;
 use vumara_change::{PublishedChange, ReplicaAddresses, ReplicaChange};
-use vumara_config::{ClusterConfig, ProvisioningFile, StatementLog};
-use vumara_protocol::{BatchId, MATCH_QUORUM, MAX_FAULTY_COUNT, ReplicaId};
+use vumara_config::{ClusterConfig, ProvisioningFile, RecoveryKey, RecoveryRecord, StatementLog};
+use vumara_protocol::{BatchId, MATCH_QUORUM, MAX_FAULTY_COUNT, RECOVERY_QUORUM, ReplicaId};
 
 pub use self::audit_log::AuditTail;
 pub use self::collect::{CollectionReport, collect_evidence};
+pub use self::fence_record::record_fence_duration;
 pub use self::generations::{DeviceName, RaisedGeneration, Revocation};
 pub use self::genesis::{OnSightStop, Stops};
 pub use self::install::{
     InstallationReport, check_genesis_version, install_epoch, install_public_files,
 };
+pub use self::owner::ServiceOwner;
 pub use self::reconstruction::DataLoss;
 use self::reconstruction::{Inputs, Reconstruction};
+pub use self::settings::SharedSettings;
 pub use self::signing::{
     SigningReport, create_first_keys, replace_recovery_keys, sign_last_statement,
 };
@@ -67,6 +74,11 @@ pub struct RecoveryOptions {
     /// Creates the key files that no machine supplies, and records lost revocations. By default the one
     /// beside the cluster file, if it exists.
     pub provisioning_file: Option<PathBuf>,
+    /// Whether to continue without that file although answers may be lost. A lost revocation is then undone,
+    /// and the fence may be too short for a lost change.
+    pub accepts_missing_key_records: bool,
+    /// For a change of parameters that neither a signed input nor the key records show.
+    pub min_fence_duration_ms: u64,
     /// The recovery keys that sign the manifest. [`sign_last_statement`] can add more.
     pub recovery_key_files: Vec<PathBuf>,
     /// The replicas that get a new master secret, even if their machines supply a key file.
@@ -119,6 +131,8 @@ pub struct RecoveryReport {
     pub unverified_changes: Vec<ReplicaChange>,
     /// How long after its sensor's first report in the new epoch a block can become clear.
     pub fence_duration_ms: u64,
+    /// What a machine without a `replica.toml` gets.
+    pub settings: SharedSettings,
     /// What stops the trains.
     pub stops: Stops,
     /// Empty if no answer can be lost.
@@ -138,15 +152,28 @@ pub fn recover_cluster(
     let mut log = StatementLog::load(old_cluster)?;
     if let Some(log) = &mut log {
         log.add_verified(Vec::from_iter(
-            survivors.iter().flat_map(|it| it.statements.clone()),
+            survivors.iter().flat_map(|it| it.statements.clone()).chain(
+                options
+                    .audit_tail
+                    .iter()
+                    .flat_map(|it| it.statements.clone()),
+            ),
         ));
     }
     let signers = match &log {
         Some(log) => signing::load_signers(&options.recovery_key_files, &log.state())?,
         None => Vec::new(),
     };
-    let epoch = choose_epoch(old_cluster, options, &survivors)?;
-    signing::check_epoch_is_unsigned(epoch, log.as_ref(), &signers)?;
+    let provisioning = (options.provisioning_file.clone())
+        .or_else(|| Some(ProvisioningFile::get_default_path(old_cluster)).filter(|it| it.exists()))
+        .map(|path| ProvisioningFile::open(old_cluster, &path))
+        .transpose()?;
+    let record = (provisioning.as_ref()).map_or_else(Default::default, |it| it.keys.recovery);
+    let signed_epoch = (signers.iter().filter_map(RecoveryKey::signed_epoch))
+        .chain(log.as_ref().map(|log| log.state().epoch))
+        .fold(old_cluster.epoch.max(record.signed_epoch), u32::max);
+    let epoch = epochs::choose_epoch(old_cluster, options, &survivors, signed_epoch)?;
+    let discards_epoch = epoch - 1 > old_cluster.epoch;
     let collected_keys = collect::read_new_keys(&options.survivors, old_cluster.cluster_id)?;
     let initial = old_cluster.initial();
     let layout = initial.load_layout()?;
@@ -158,19 +185,9 @@ pub fn recover_cluster(
         audit_log::add_final_state(&cluster, &configuration, tail, &mut trusted_snapshots)?;
     }
     (survivors.iter()).for_each(|survivor| survivor.add_links(&mut newest));
-    let foreign_links = Vec::from_iter(
-        (survivors.iter().filter(|it| it.replica_index.is_none()))
-            .flat_map(Survivor::iter_links)
-            .chain((options.audit_tail.iter()).flat_map(|tail| tail.later_links.clone())),
-    );
-    let mut unverified_links = Vec::from_iter(
-        (foreign_links.into_iter()).filter_map(|signed| Some((signed.decode_link().ok()?, signed))),
-    );
-    unverified_links.sort_by_key(|(link, _)| (link.epoch, link.amendment.number));
-    // A later epoch may have inherited links that the old one signed.
-    unverified_links.retain(|(link, signed)| {
-        newest.add_change(signed.clone().into()).is_err() && link.epoch >= old_cluster.epoch
-    });
+    let mut discarded_links = epochs::collect_foreign_links(&mut newest, options, &survivors);
+    // No other epoch has run, so they are forged or damaged.
+    discarded_links.retain(|_| discards_epoch);
     survivor::mark_stale_survivors(&mut survivors, options.audit_tail.as_ref(), &newest);
     // Only survivors that never pruned their logs need the old genesis.
     if let Ok(image) = old_cluster.load_genesis() {
@@ -182,6 +199,7 @@ pub fn recover_cluster(
         survivors: &survivors,
         audit_tail: options.audit_tail.as_ref(),
         trusted_snapshots,
+        accepts_data_loss: options.accepts_data_loss,
     };
     let Reconstruction {
         image,
@@ -190,11 +208,13 @@ pub fn recover_cluster(
         survivors,
         mut losses,
     } = inputs.reconstruct_state()?;
+    let errors =
+        String::from_iter((survivors.iter().flat_map(|it| &it.errors)).map(|it| format!("; {it}")));
     let descriptions: Vec<_> = losses.iter().map(ToString::to_string).collect();
     ensure!(
         losses.is_empty() || options.accepts_data_loss,
         "{}. The inputs reach only height={}: add more survivors, even damaged ones, or pass \
-         --accept-data-loss",
+         --accept-data-loss{errors}",
         descriptions.join("; "),
         state.last_batch().height
     );
@@ -202,9 +222,8 @@ pub fn recover_cluster(
     ensure!(
         intact_count >= MATCH_QUORUM || options.accepts_data_loss,
         "survivor_count={intact_count} with an intact log is below {MATCH_QUORUM}, so answers after \
-         height={} may have been saved without them: add more survivors, or pass --accept-data-loss{}",
-        state.last_batch().height,
-        String::from_iter((survivors.iter().flat_map(|it| &it.errors)).map(|it| format!("; {it}")))
+         height={} may have been saved without them: add more survivors, or pass --accept-data-loss{errors}",
+        state.last_batch().height
     );
     let has_batch = state.last_batch() != old_cluster.genesis.batch;
     ensure!(
@@ -213,18 +232,20 @@ pub fn recover_cluster(
          with, or --accept-data-loss if that epoch never answered",
         old_cluster.epoch
     );
-    if epoch - 1 > old_cluster.epoch {
+    if discards_epoch {
         losses.push(DataLoss::Epoch(epoch - 1));
     }
     let may_have_lost_answers =
         intact_count < COMPLETE_SURVIVOR_COUNT || !has_batch || !losses.is_empty();
     let mut changes = manifest::inherit_changes(&state, &inputs.links)?;
-    let provisioning = (options.provisioning_file.clone())
-        .or_else(|| Some(ProvisioningFile::get_default_path(old_cluster)).filter(|it| it.exists()))
-        .map(|path| ProvisioningFile::open(old_cluster, &path))
-        .transpose()?;
     let issued = (provisioning.as_ref()).map(|it| it.keys.issued_generations.clone());
     let has_key_records = issued.is_some();
+    ensure!(
+        has_key_records || !may_have_lost_answers || options.accepts_missing_key_records,
+        "answers may be lost, and only the provisioning file records the revocations and the raised time \
+         limits among them: pass --provisioning. If that file is lost, pass --without-key-records, with \
+         --revoke and --fence-duration-ms for those that you know of"
+    );
     let raised_generations = generations::list_raised_generations(
         &state,
         &issued.unwrap_or_default(),
@@ -242,14 +263,19 @@ pub fn recover_cluster(
         image: &image,
     };
     let old_chain = std::cmp::max_by_key(&inputs.links, state.chain(), |chain| chain.number());
-    // A forged link can only lengthen the fence, within the parameters' ranges.
-    let fence_duration_ms = (old_chain.iter_links())
-        .chain(unverified_links.iter().map(|(link, _)| link))
-        .map(|link| link.amendment.parameters)
-        .filter(|parameters| parameters.validate_inherited(u32::MAX).is_ok())
-        .chain([initial.parameters])
-        .map(|parameters| Recovery::compute_fence_duration_ms(&parameters))
+    // The previous fence may cover a change that the previous recovery has lost.
+    let initial_fence_ms = Recovery::compute_fence_duration_ms(&initial.parameters);
+    let known_fence_ms = (old_chain.iter_links().map(epochs::compute_link_fence_ms))
+        .chain([initial_fence_ms, state.export_snapshot()?.fence_duration_ms])
+        .chain(may_have_lost_answers.then_some(record.fence_duration_ms))
         .fold(0, u64::max);
+    let fence_duration_ms = epochs::cover_discarded_links(
+        known_fence_ms,
+        &newest,
+        log.as_ref(),
+        options,
+        &discarded_links,
+    )?;
     let recovery = Recovery {
         epoch,
         may_have_lost_answers,
@@ -260,9 +286,8 @@ pub fn recover_cluster(
         true => SwitchLosses::from_state(&state)?,
         false => SwitchLosses::default(),
     };
-    let mut discarded_replacements = Vec::from_iter(
-        (unverified_links.iter()).filter_map(|(link, _)| link.amendment.get_new_key()),
-    );
+    let mut discarded_replacements =
+        Vec::from_iter((discarded_links.iter()).filter_map(|it| it.link.amendment.get_new_key()));
     discarded_replacements.dedup();
     let new_epoch = manifest::NewEpoch {
         epoch,
@@ -276,25 +301,42 @@ pub fn recover_cluster(
     };
     let mut offers = collected_keys.offers.clone();
     offers.retain(|replica, _| !options.renewed_replicas.contains(replica));
+    // A key table from a discarded epoch has other keys for the devices that the old epoch has added.
+    if discards_epoch && old_chain.current().roster != initial.roster {
+        offers.retain(|replica, offer| new_epoch.is_of_old_epoch(initial, *replica, offer));
+    }
     let (public_keys, signing_seeds) = new_epoch.choose_keys(initial, &offers, rand::random);
     let mut new_cluster = new_epoch.create_cluster_file(initial, public_keys)?;
     (new_cluster.validate()).map_err(|error| anyhow!("in the new epoch, {}", error.message))?;
     (changes.iter_published()).try_for_each(|change| new_cluster.add_change(change))?;
     signing::check_manifest(&new_cluster, &signers)?;
+    let settings = SharedSettings::merge_machines(&collected_keys.settings);
     let output = output::EpochOutput {
         cluster: &new_cluster,
         layout: &layout,
         genesis: &genesis,
         signing_seeds: &signing_seeds,
         log: log.as_ref(),
+        settings: &settings,
+        record: RecoveryRecord {
+            signed_epoch: if signers.len() >= RECOVERY_QUORUM {
+                epoch
+            } else {
+                0
+            },
+            fence_duration_ms: if fence_duration_ms > initial_fence_ms {
+                fence_duration_ms
+            } else {
+                0
+            },
+        },
     };
     let cluster = output.write_files(provisioning, output_directory)?;
     let signing = (log.is_some())
         .then(|| sign_last_statement(output_directory, &options.recovery_key_files))
         .transpose()?;
-    let unverified_links = unverified_links.iter().map(|(link, _)| link);
     let mut unverified_changes = Vec::new();
-    for change in unverified_links.filter_map(|link| link.amendment.replica.clone()) {
+    for change in (discarded_links.iter()).filter_map(|it| it.link.amendment.replica.clone()) {
         let entry = cluster.get_replica(change.index);
         let is_missing = change.addresses.is_some_and(|it| it != entry.addresses)
             || (change.implementation.as_ref()).is_some_and(|it| *it != entry.implementation);
@@ -320,33 +362,8 @@ pub fn recover_cluster(
         signing,
         unverified_changes,
         fence_duration_ms,
+        settings,
         stops,
         switch_losses,
     })
-}
-
-/// Returns the number of the new epoch, which is above that of every input.
-fn choose_epoch(
-    old_cluster: &ClusterConfig,
-    options: &RecoveryOptions,
-    survivors: &[Survivor],
-) -> Result<u32> {
-    let old_epoch = old_cluster.epoch;
-    let highest_epoch = (survivors.iter().filter_map(|survivor| survivor.epoch))
-        .chain(options.audit_tail.as_ref().map(|tail| tail.highest_epoch))
-        .fold(old_epoch, u32::max);
-    let source = (survivors.iter().find(|it| it.epoch == Some(highest_epoch)))
-        .map_or("the audit log".into(), |it| it.path.to_string_lossy());
-    ensure!(
-        highest_epoch == old_epoch || options.accepts_data_loss,
-        "an input is of epoch={highest_epoch} ({source}), but {} has epoch={old_epoch}: pass the cluster file \
-         of epoch={highest_epoch}, or --accept-data-loss to discard every epoch after {old_epoch}",
-        old_cluster.path.display()
-    );
-    let epoch = options.epoch.unwrap_or(highest_epoch.saturating_add(1));
-    ensure!(
-        epoch > highest_epoch,
-        "epoch={epoch} must be greater than the old epoch={highest_epoch}"
-    );
-    Ok(epoch)
 }

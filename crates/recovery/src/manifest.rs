@@ -67,6 +67,20 @@ impl NewEpoch<'_> {
         (public_keys, seeds)
     }
 
+    /// Returns whether `offer` keeps the key file that `replica` last had in the old epoch.
+    pub fn is_of_old_epoch(
+        &self,
+        old: &ClusterConfig,
+        replica: ReplicaId,
+        offer: &KeyOffer,
+    ) -> bool {
+        let replacement = (self.old_chain.iter_links().rev())
+            .filter_map(|it| it.amendment.get_new_key())
+            .find(|(owner, _)| *owner == replica);
+        offer.previous_key
+            == replacement.map_or(old.get_replica(replica).public_key, |(_, key)| key)
+    }
+
     /// Returns the public keys of the key files that were replaced, or that are not of `replica`. Their
     /// master secrets must not enter the epoch.
     fn list_refused_keys(&self, old: &ClusterConfig, replica: ReplicaId) -> Vec<PublicKey> {

@@ -6,12 +6,13 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use vumara_authority::Layout;
 use vumara_config::{
-    ClusterConfig, ClusterDirectory, ProvisioningFile, StatementLog, Visibility, write_statements,
-    write_toml,
+    ClusterConfig, ClusterDirectory, ProvisioningFile, RecoveryRecord, StatementLog, Visibility,
+    write_statements, write_toml,
 };
 use vumara_protocol::{MacKey, MasterSecret, ReplicaId, SnapshotImage};
-use vumara_server::{create_cluster_directory, write_public_files};
+use vumara_server::{ReplicaConfig, create_cluster_directory, write_public_files};
 
+use crate::SharedSettings;
 use crate::machine::get_new_key_name;
 
 /// A new epoch that is ready to be written.
@@ -25,6 +26,10 @@ pub(super) struct EpochOutput<'a> {
     pub signing_seeds: &'a BTreeMap<ReplicaId, [u8; 32]>,
     /// The statements before the manifest.
     pub log: Option<&'a StatementLog>,
+    /// For the machines that have no `replica.toml`.
+    pub settings: &'a SharedSettings,
+    /// What the provisioning file must show to later recoveries.
+    pub record: RecoveryRecord,
 }
 
 impl EpochOutput<'_> {
@@ -43,7 +48,15 @@ impl EpochOutput<'_> {
                     &statements,
                 )?;
             }
-            if self.signing_seeds.is_empty() {
+            for replica in ReplicaId::all() {
+                ReplicaConfig::edit_file(staging, replica, |it| self.settings.apply_to_config(it))?;
+            }
+            let has_new_record = provisioning.as_mut().is_some_and(|it| {
+                let previous = it.keys.recovery;
+                it.keys.recovery.merge_record(self.record);
+                it.keys.recovery != previous
+            });
+            if self.signing_seeds.is_empty() && !has_new_record {
                 return Ok(());
             }
             let provisioning = provisioning.as_mut().with_context(|| {

@@ -47,6 +47,8 @@ pub(super) struct Inputs<'a> {
     pub audit_tail: Option<&'a AuditTail>,
     /// The states that need no certificate: the old genesis, and the end of the audit log.
     pub trusted_snapshots: BTreeMap<BatchId, SnapshotImage>,
+    /// Whether survivors of the epoch may lack any certificate, as they do if it never answered.
+    pub accepts_data_loss: bool,
 }
 
 pub(super) struct Reconstruction {
@@ -64,9 +66,32 @@ impl Inputs<'_> {
         indexes.collect::<BTreeSet<_>>().len()
     }
 
+    /// Returns whether some survivors are of the epoch, and none of those even claims a certificate.
+    fn is_epoch_unused(&self) -> bool {
+        let mut own = self
+            .survivors
+            .iter()
+            .filter(|it| it.replica_index.is_some());
+        own.clone().next().is_some() && own.all(|it| it.iter_certificates().next().is_none())
+    }
+
+    /// Fails if another release would find more logs, unless this one has enough.
+    fn check_release(&self) -> Result<()> {
+        let intact_count = self.count_intact_survivors();
+        let foreign = self.survivors.iter().filter(|it| it.is_of_another_release);
+        let paths = Vec::from_iter(foreign.map(|it| &it.path));
+        ensure!(
+            intact_count >= MATCH_QUORUM.min(paths.len()),
+            "this release reads survivor_count={intact_count} intact logs, but another one has written \
+             {paths:?}: recover with the release that wrote those, or leave them out to discard them"
+        );
+        Ok(())
+    }
+
     /// Executing a batch can reveal a key that later signatures need, so this repeats until the
     /// last state knows no further link.
     pub fn reconstruct_state(&self) -> Result<Reconstruction> {
+        self.check_release()?;
         let mut keys = self.links.clone();
         loop {
             let mut result = self.reconstruct_with_keys(keys.clone())?;
@@ -95,9 +120,14 @@ impl Inputs<'_> {
             })
             .collect();
         let (mut upgraded_snapshots, mut upgrade_errors) = (Vec::new(), Vec::new());
+        let mut unreadable_states = Vec::new();
         for (index, (report, survivor)) in reports.iter_mut().zip(self.survivors).enumerate() {
             for record in &survivor.upgrades {
-                match import_certified_state(&mut evidence, record) {
+                if let Err(error) = evidence.add_upgrade(&record.certificate) {
+                    upgrade_errors.push((index, &record.certificate.statement, error));
+                    continue;
+                }
+                match import_certified_state(record) {
                     Ok(Some(image)) => {
                         let height = image.checkpoint.batch.height;
                         report.snapshot_height = report.snapshot_height.max(Some(height));
@@ -105,7 +135,7 @@ impl Inputs<'_> {
                     }
                     Ok(None) => {}
                     Err(error) => {
-                        upgrade_errors.push((index, &record.certificate.statement, error))
+                        unreadable_states.push((record.certificate.statement.checkpoint, error));
                     }
                 }
             }
@@ -145,9 +175,12 @@ impl Inputs<'_> {
         ensure!(
             self.audit_tail.is_some()
                 || intact_count >= MATCH_QUORUM
-                || reports.iter().any(has_certificate),
+                || reports.iter().any(has_certificate)
+                || !unreadable_states.is_empty()
+                || (self.accepts_data_loss && self.is_epoch_unused()),
             "none of survivors={:?} holds a certificate of cluster_id={} epoch={}: \
-             expected the replicas' data directories, and the cluster file that they last ran with",
+             expected the replicas' data directories, and the cluster file that they last ran with, \
+             or --accept-data-loss if that epoch never answered",
             reports.iter().map(|it| &it.path).collect::<Vec<_>>(),
             cluster.id,
             cluster.epoch
@@ -161,6 +194,14 @@ impl Inputs<'_> {
         };
         let ancestors = (self.audit_tail).map_or_else(Vec::new, AuditTail::list_ancestors);
         let missing = evidence.extend_chain(&mut chain, &ancestors, intact_count)?;
+        for (checkpoint, error) in unreadable_states {
+            let (height, reached_height) = (checkpoint.batch.height, chain.get_tip().height);
+            ensure!(
+                height <= reached_height,
+                "an upgrade has certified the state at height={height}, but this release reaches only \
+                 height={reached_height}: recover with the release that ran before that upgrade ({error:#})"
+            );
+        }
         let implementations = Implementation::list_all();
         let image = genesis::execute_chain(
             &initial,

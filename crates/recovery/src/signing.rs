@@ -1,11 +1,12 @@
 //! What the recovery keys do: they are created, sign a manifest, and sign their own replacement.
 
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use vumara_config::{
-    ClusterConfig, ClusterDirectory, ProvisioningFile, RecoveryKey, StatementLog, Visibility,
-    read_statements, replace_toml, write_statements,
+    ClusterConfig, ClusterDirectory, ProvisioningFile, RecoveryKey, StatementFile, StatementLog,
+    Visibility, read_statements, replace_toml, write_statements,
 };
 use vumara_protocol::{
     MAX_STATEMENT_BYTES, RECOVERY_QUORUM, RecoveryKeys, RecoveryState, RecoveryStatement,
@@ -48,24 +49,6 @@ pub(super) fn load_signers(paths: &[PathBuf], state: &RecoveryState) -> Result<V
         signers.push(key);
     }
     Ok(signers)
-}
-
-/// A signed epoch may have run, even if no input has its data. So only `--epoch` passes over it.
-pub(super) fn check_epoch_is_unsigned(
-    epoch: u32,
-    log: Option<&StatementLog>,
-    signers: &[RecoveryKey],
-) -> Result<()> {
-    let signed_epoch = (signers.iter().filter_map(RecoveryKey::signed_epoch))
-        .chain(log.map(|log| log.state().epoch))
-        .fold(0, u32::max);
-    ensure!(
-        epoch > signed_epoch,
-        "the recovery keys have signed epoch={signed_epoch}: if it has run, pass its cluster file and new \
-         evidence. To discard it, pass --epoch {}",
-        signed_epoch.saturating_add(1)
-    );
-    Ok(())
 }
 
 /// Fails unless `signers` would sign the manifest of `cluster`, and replicas could serve it.
@@ -161,6 +144,22 @@ pub(super) fn check_signatures(
     Ok(())
 }
 
+/// Returns a number above that of any lost keys, whose statements devices and replicas have stored. This
+/// machine may have missed some, so it is at least the Unix time, which no count of replacements reaches.
+fn choose_key_set(cluster: &ClusterConfig) -> Result<u32> {
+    let stored =
+        read_statements(&(cluster.path).with_file_name(ClusterDirectory::STATEMENTS_FILE))?;
+    let adopted =
+        StatementFile::read_intact_statements(&cluster.get_link_directory(), cluster.cluster_id);
+    let time_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    // A replacement installs the set after its own.
+    let key_set = (stored.iter().chain(&adopted))
+        .map(|it| u64::from(it.statement.key_set) + 2)
+        .fold(time_s, u64::max);
+    u32::try_from(key_set)
+        .with_context(|| format!("key_set={key_set}: correct this machine's clock"))
+}
+
 /// Gives a cluster without recovery keys its first, in the missing or empty `output_directory`, and adds
 /// them to its cluster file. Only the holder of `provisioning_file` may do that.
 pub fn create_first_keys(
@@ -168,7 +167,7 @@ pub fn create_first_keys(
     provisioning_file: &Path,
     output_directory: &Path,
 ) -> Result<RecoveryKeys> {
-    let _provisioning = ProvisioningFile::open(cluster, provisioning_file)?;
+    let provisioning = ProvisioningFile::open(cluster, provisioning_file)?;
     // Another process may have added keys before this one had the lock.
     let mut cluster = ClusterConfig::load_initial(&cluster.path)?;
     ensure!(
@@ -176,9 +175,11 @@ pub fn create_first_keys(
         "{} has recovery_keys, which only 2 of them can replace: use `vumara keys replace-recovery`",
         cluster.path.display()
     );
+    provisioning.check_epoch(&cluster)?;
+    let key_set = choose_key_set(&cluster)?;
     create_directory(output_directory, "", |staging| {
         let staging = ClusterDirectory(staging.to_owned());
-        cluster.recovery_keys = Some(create_recovery_keys(&staging, cluster.cluster_id, 0)?);
+        cluster.recovery_keys = Some(create_recovery_keys(&staging, cluster.cluster_id, key_set)?);
         Ok(())
     })?;
     replace_toml(&cluster.path, Visibility::Public, &cluster)?;

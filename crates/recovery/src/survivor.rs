@@ -29,6 +29,8 @@ pub(super) struct Survivor {
     /// Its replica's index, if its log is of the old epoch, is not empty and has lost no record, and
     /// nothing shows that the replica has continued on another disk.
     pub intact_index: Option<u8>,
+    /// Whether its metadata or its undamaged log has a format that this program does not know.
+    pub is_of_another_release: bool,
     pub records: Vec<LogRecord>,
     pub snapshots: Vec<SnapshotImage>,
     pub upgrades: Vec<UpgradeRecord>,
@@ -103,8 +105,11 @@ impl Survivor {
             .inspect_err(|error| errors.push(error.to_string()));
         let replica_index = (identity.filter(|identity| identity.epoch == cluster.epoch))
             .map(|identity| identity.replica_index);
+        let mut is_of_another_release = directory.version_error.is_some();
+        errors.extend(directory.version_error.iter().map(ToString::to_string));
         let intact_index = replica_index.filter(|_| {
-            (directory.read_intact_log().and_then(check_records))
+            (directory.read_intact_log())
+                .and_then(|log| check_records(log).inspect_err(|_| is_of_another_release = true))
                 .inspect_err(|cause| errors.push(format!("{}: {cause}", path.display())))
                 .is_ok_and(has_every_vote)
         });
@@ -113,6 +118,7 @@ impl Survivor {
             epoch,
             replica_index,
             intact_index,
+            is_of_another_release,
             records: decode_records(records).collect(),
             snapshots,
             upgrades: read_upgrade_records(path, cluster),

@@ -25,6 +25,8 @@ pub struct Salvage {
     names: Vec<String>,
     /// The owner, unless the metadata is missing or damaged.
     pub identity: Option<Identity>,
+    /// Set if a later release has written the metadata.
+    pub version_error: Option<StorageError>,
 }
 
 /// Consecutive sectors of one write.
@@ -46,17 +48,18 @@ impl Salvage {
             identity: Identity::default(),
             pacer: Default::default(),
         };
-        let identity = match read_metadata(&volume) {
+        let (identity, version_error) = match read_metadata(&volume) {
             Err(ReadError::Fatal(error @ StorageError::UnsupportedVersion { .. })) => {
-                return Err(error);
+                (None, Some(error))
             }
-            result => result.ok(),
+            result => (result.ok(), None),
         };
         volume.identity = identity.unwrap_or_default();
         Ok(Self {
             names: volume.list_names()?,
             volume,
             identity,
+            version_error,
         })
     }
 

@@ -109,6 +109,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 }
 
 fn export_layout(config: &ClusterConfig, output: &Path) -> Result<()> {
+    config.check_inherited_changes()?;
     let layout = config.load_layout()?;
     let first_layout = config.path.with_file_name(ClusterDirectory::LAYOUT_FILE);
     anyhow::ensure!(

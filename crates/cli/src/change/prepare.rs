@@ -10,6 +10,7 @@ use vumara_change::ReplicaChange;
 use vumara_config::{ClusterConfig, ReplicaAddresses, Visibility, read_toml, write_change_file};
 use vumara_layout::Layout;
 use vumara_protocol::{PublicKey, ReplicaId};
+use vumara_recovery::record_fence_duration;
 
 use super::track::{Statements, prepare_difference};
 use crate::arguments::parse_replica;
@@ -48,6 +49,9 @@ pub struct Arguments {
     /// A TOML file with the time limits and quotas that change
     #[arg(long, value_name = "FILE")]
     parameters: Option<PathBuf>,
+    /// Records a raise of report_max_age_ms + removal_wait_ms above every earlier value [default: provisioning.key beside the cluster file]
+    #[arg(long, value_name = "FILE", requires = "parameters")]
+    provisioning: Option<PathBuf>,
     /// The replica whose key, address or implementation changes
     #[arg(long, value_name = "INDEX", value_parser = parse_replica, requires = "replica_fields")]
     replica: Option<ReplicaId>,
@@ -160,6 +164,8 @@ pub fn run(config: &ClusterConfig, arguments: Arguments) -> Result<()> {
         config.number()
     );
     let text = super::describe_change(config, &change, &arguments.network)?;
+    let parameters = &change.amendment.parameters;
+    record_fence_duration(config, parameters, arguments.provisioning.as_deref())?;
     write_change_file(&arguments.output, &change)?;
     Ok(writeln!(
         io::stdout(),

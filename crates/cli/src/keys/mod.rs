@@ -5,6 +5,7 @@ mod recovery;
 mod renew;
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::io::{self, Write};
 use std::path::PathBuf;
 
@@ -12,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use vumara_authority::{Controllers, DispatcherId};
 use vumara_config::{
     ClusterConfig, ObserverKeys, ProvisioningFile, Visibility, create_file, read_device_keys,
-    write_device_keys, write_toml,
+    replace_file, write_device_keys, write_toml,
 };
 use vumara_protocol::{DeviceClass, DeviceId, MacKey, MasterSecret};
 
@@ -256,6 +257,15 @@ fn issue_keys(
     );
     let mut has_new_record = false;
     for (&device, &generation) in &generations {
+        ensure!(
+            generation < u16::MAX,
+            "generation={generation} of device={device} must be less than {}",
+            u16::MAX
+        );
+        // The keys of an added device depend on the epoch of the change that added it.
+        if config.initial().roster.classify_device(device).is_none() {
+            provisioning.check_epoch(&config)?;
+        }
         has_new_record |= provisioning.keys.record_issue(&config, device, generation);
         // A device that rotates keeps using its keys until it gets these.
         let first_valid = if devices.devices_of.is_some() {
@@ -266,13 +276,16 @@ fn issue_keys(
         has_new_record |=
             (provisioning.keys.issued_generations).raise_range(device, first_valid..=generation);
     }
+    // A recovery revokes the generations below a recorded one, so the output must be known to be
+    // writable first. It gets its keys only after the record.
+    create_file(&output, Visibility::Secret, |_| Ok(()))?;
     if has_new_record {
-        provisioning.save_keys()?;
+        (provisioning.save_keys()).inspect_err(|_| _ = fs::remove_file(&output))?;
     }
     let issue_keys = provisioning.keys.create_issuer(&config);
     let keys = (generations.iter()).map(|(&device, &generation)| issue_keys(device, generation));
     let generation = generations.values().copied().max().unwrap_or(generation);
-    create_file(&output, Visibility::Secret, |writer| {
+    replace_file(&output, Visibility::Secret, |writer| {
         write_device_keys(writer, config.cluster_id, keys)
     })?;
     Ok(writeln!(

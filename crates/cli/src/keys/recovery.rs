@@ -38,7 +38,8 @@ pub fn create_keys(arguments: CreationArguments) -> Result<()> {
     Ok(writeln!(
         io::stdout(),
         "Move each key in {} to a different person.\n\
-         Give the new {} to every replica, device, console and observer. Clients before version 0.4.0 refuse it.",
+         Give the new {} to every replica, device, console and observer. A device or observer trusts \
+         any lost keys until it starts with that file. Clients before version 0.4.0 refuse it.",
         arguments.output.display(),
         config.path.display()
     )?)

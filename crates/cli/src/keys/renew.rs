@@ -28,6 +28,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> Result<()> {
     let (config, mut provisioning) = arguments.provisioning.open_file()?;
     // The keys of an added device depend on the epoch of the change that added it.
+    provisioning.check_epoch(&config)?;
     config.check_inherited_changes()?;
     let keys = (provisioning.keys).renew_replica(&config, arguments.replica, rand::random());
     let public_key = keys.to_signing_key().public_key();

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use vumara_config::{ClusterConfig, ClusterDirectory};
+use vumara_config::{ClusterConfig, ClusterDirectory, StatementFile};
 use vumara_execution::Implementation;
 use vumara_observer::audit::AuditLog;
 use vumara_observer::log::Gap;
@@ -22,6 +22,9 @@ use vumara_recovery::{
 pub use self::report::write_signing_report;
 use crate::arguments::{ClusterArgument, parse_replica};
 use crate::init::{derive_new_addresses, resolve_address};
+
+/// That of the highest valid parameters.
+const MAX_FENCE_DURATION_MS: u64 = 86_462_000;
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -56,6 +59,12 @@ pub struct Arguments {
     /// Creates the key files that no machine supplies, and records revocations [default: provisioning.key beside the cluster file]
     #[arg(long, value_name = "FILE")]
     provisioning: Option<PathBuf>,
+    /// Continue although answers may be lost and the provisioning file is lost too. Keys whose revocation is lost are then valid again
+    #[arg(long, conflicts_with = "provisioning")]
+    without_key_records: bool,
+    /// The shortest fence, for raised time limits that neither a signed input nor the provisioning file shows: report_max_age_ms + removal_wait_ms + 2000
+    #[arg(long, value_name = "MS", default_value_t = 0, hide_default_value = true, value_parser = clap::value_parser!(u64).range(..=MAX_FENCE_DURATION_MS))]
+    fence_duration_ms: u64,
     /// Give a replica a new master secret although its machine has a key file, which may be stolen. May be repeated
     #[arg(long, value_name = "INDEX", value_parser = parse_replica)]
     renew_replica: Vec<ReplicaId>,
@@ -217,6 +226,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         addresses,
         accepts_data_loss: arguments.accept_data_loss,
         provisioning_file: arguments.provisioning,
+        accepts_missing_key_records: arguments.without_key_records,
+        min_fence_duration_ms: arguments.fence_duration_ms,
         recovery_key_files: arguments.keys.list_files(&config),
         renewed_replicas: arguments.renew_replica.into_iter().collect(),
         revocations: arguments.revoke,
@@ -263,5 +274,6 @@ fn read_audit_tail(path: &Path, config: &ClusterConfig, has_survivors: bool) -> 
         changes: tail.changes,
         later_links: tail.later_links,
         highest_epoch: tail.highest_epoch,
+        statements: StatementFile::read_intact_statements(path, config.cluster_id),
     })
 }

@@ -59,6 +59,12 @@ pub fn write_report(output: &mut impl Write, report: &RecoveryReport) -> Result<
             "The keys of {name} below generation {generation} are revoked."
         )?;
     }
+    writeln!(
+        output,
+        "A machine without a replica.toml gets revoked_observers={:?} and checkpoint_interval_ms={}.",
+        Vec::from_iter(&report.settings.revoked_observers),
+        report.settings.checkpoint_interval_ms
+    )?;
     if let Some(signing) = &report.signing {
         write_signature_status(output, signing)?;
     }
@@ -78,7 +84,7 @@ pub fn write_report(output: &mut impl Write, report: &RecoveryReport) -> Result<
     )?;
     writeln!(
         output,
-        "A sensor or standby gateway that starts without its stored links needs the new cluster file."
+        "A device or standby gateway that starts without its stored links needs the new cluster file."
     )?;
     write_stops(output, &report.stops)?;
     match report.may_have_lost_answers {
@@ -122,6 +128,8 @@ pub fn write_json(output: &mut impl Write, report: &RecoveryReport) -> Result<()
         "may_have_lost_answers": report.may_have_lost_answers,
         "stop_order": report.stops.stop_order.0,
         "on_sight_stops": Vec::from_iter(on_sight_stops),
+        "earlier_stops": Vec::from_iter(report.stops.earlier_stops.iter().map(|it| it.0)),
+        "fence_duration_ms": report.fence_duration_ms,
         "deleted_clamps": Vec::from_iter(deleted_clamps),
         "controls_switches": report.cluster.controls_switches,
         "renewed_replicas": report.renewed_replicas,
@@ -160,7 +168,7 @@ pub fn print_warnings(report: &RecoveryReport) {
         );
         if !report.has_key_records {
             print_diagnostic!(
-                "warning: without --provisioning, keys whose revocation is lost are valid again unless --revoke names them"
+                "warning: without --provisioning, keys whose revocation is lost are valid again unless --revoke names them, and the fence may be too short for a lost change"
             );
         }
     }
@@ -243,6 +251,13 @@ fn write_stops(output: &mut impl Write, stops: &Stops) -> io::Result<()> {
         "All trains are stopped until two dispatchers lift restriction {}. First confirm that every train stands where show-train says.",
         stops.stop_order.0
     )?;
+    for id in &stops.earlier_stops {
+        writeln!(
+            output,
+            "Restriction {} of an earlier recovery is also in force. Follow the steps that it printed before lifting that one.",
+            id.0
+        )?;
+    }
     for stop in &stops.on_sight_stops {
         writeln!(
             output,

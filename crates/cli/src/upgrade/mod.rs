@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use vumara_protocol::{Digest, Release};
+use vumara_recovery::ServiceOwner;
 use vumara_server::{
     ProgramDescription, ReplicaConfig, fetch_status, open_installation, read_stored_cluster,
     try_state,
@@ -70,6 +71,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             program,
             ..
         } => {
+            ServiceOwner::find_for_replica(&config_path)?.refuse_root(&config_path)?;
             let programs = ProgramStore::new(&config_path.with_file_name("."));
             let config = load_config(&config_path)?;
             let (digest, stamp) = programs.stage_program(&program, MAX_PROGRAM_COUNT)?;
@@ -87,11 +89,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
         }
         Arguments::Stage { log, program, .. } => {
             let log_directory = log.expect("clap requires --config or --log");
+            ServiceOwner::find_for_paths(&[&log_directory.join("programs")])
+                .refuse_root(&log_directory)?;
             let (digest, _) =
                 ProgramStore::new(&log_directory).stage_program(&program, MAX_PROGRAM_COUNT)?;
             format!("program_digest={digest}")
         }
         Arguments::Pin { config, program } => {
+            ServiceOwner::find_for_replica(&config)?.refuse_root(&config)?;
             let installation =
                 open_installation(Arc::new(OsFileSystem), &config, &load_config(&config)?)?;
             let (digest, _) = installation.programs.stage_program(&program, usize::MAX)?;

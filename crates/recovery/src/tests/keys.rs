@@ -1,7 +1,9 @@
 //! The recovery keys, and the key generations of the genesis.
 
-use vumara_config::{ProvisioningFile, StatementLog, read_statements, write_statements};
-use vumara_protocol::{DeviceId, RecoveryState};
+use vumara_config::{
+    ProvisioningFile, RecoveryKey, StatementLog, read_statements, write_statements,
+};
+use vumara_protocol::{DeviceId, RecoveryState, SignedStatement};
 
 use super::machines::assert_error;
 use super::*;
@@ -10,16 +12,16 @@ use crate::{
     replace_recovery_keys, sign_last_statement,
 };
 
-fn describe_error<T>(result: anyhow::Result<T>) -> Result<(), String> {
+pub(super) fn describe_error<T>(result: anyhow::Result<T>) -> Result<(), String> {
     result.map(drop).map_err(|error| format!("{error:#}"))
 }
 
 impl Fixture {
-    fn get_path(&self, name: &str) -> PathBuf {
+    pub(super) fn get_path(&self, name: &str) -> PathBuf {
         self.cluster.directory.0.join(name)
     }
 
-    fn list_key_files(&self, directory: &str, indexes: &[usize]) -> Vec<PathBuf> {
+    pub(super) fn list_key_files(&self, directory: &str, indexes: &[usize]) -> Vec<PathBuf> {
         let get_file = |index| {
             self.get_path(directory)
                 .join(format!("recovery-{index}.key"))
@@ -28,7 +30,12 @@ impl Fixture {
     }
 
     /// Returns options whose evidence supplies all key files, with one survivor at `height`.
-    fn create_options(&self, name: &str, height: u64, key_files: Vec<PathBuf>) -> RecoveryOptions {
+    pub(super) fn create_options(
+        &self,
+        name: &str,
+        height: u64,
+        key_files: Vec<PathBuf>,
+    ) -> RecoveryOptions {
         let mut survivors =
             Vec::from_iter((0..7).map(|it| self.collect_as(it, &format!("{name}-evidence"))));
         let records = self.list_records(1..=height);
@@ -41,7 +48,7 @@ impl Fixture {
         }
     }
 
-    fn recover_into(
+    pub(super) fn recover_into(
         &self,
         name: &str,
         options: &RecoveryOptions,
@@ -50,10 +57,37 @@ impl Fixture {
     }
 
     /// Returns the state of a device with the first cluster file, after the statements in `name`.
-    fn follow_statements(&self, name: &str) -> RecoveryState {
+    pub(super) fn follow_statements(&self, name: &str) -> RecoveryState {
         let mut log = StatementLog::new(self.cluster.config.to_recovery_state().unwrap());
         log.add_verified(read_statements(&self.get_path(name).join("recovery.bin")).unwrap());
         log.state()
+    }
+
+    /// Returns a manifest of `epoch` with the first epoch's keys. The recovery keys get no record of it.
+    pub(super) fn sign_manifest(&self, epoch: u32) -> SignedStatement {
+        let config = ClusterConfig {
+            epoch,
+            ..self.cluster.config.clone()
+        };
+        let mut signed = SignedStatement::from(config.create_manifest().unwrap());
+        let copies = tempfile::tempdir().unwrap();
+        for path in self.list_key_files("", &[0, 1]) {
+            let copy = copies.path().join("recovery.key");
+            fs::copy(path, &copy).unwrap();
+            let mut key = RecoveryKey::load(&copy, config.cluster_id).unwrap();
+            key.sign_statement(&mut signed).unwrap();
+        }
+        signed
+    }
+
+    /// Gives the survivor in `directory` that manifest.
+    pub(super) fn write_manifest(&self, directory: PathBuf, epoch: u32) -> PathBuf {
+        write_statements(
+            &directory.join("recovery.bin"),
+            &[self.sign_manifest(epoch)],
+        )
+        .unwrap();
+        directory
     }
 
     fn install_replica(&self, name: &str) -> Result<(), String> {
@@ -107,8 +141,10 @@ fn a_manifest_is_signed_one_key_at_a_time_and_installed_only_with_two() {
 #[test]
 fn no_two_quorums_sign_different_manifests_of_one_epoch() {
     let fixture = Fixture::create();
-    let first = fixture.create_options("a", 3, fixture.list_key_files("", &[0, 1]));
+    // The key records miss a signature that is added later.
+    let first = fixture.create_options("a", 3, fixture.list_key_files("", &[0]));
     fixture.recover_into("a", &first).unwrap();
+    sign_last_statement(&fixture.get_path("a"), &fixture.list_key_files("", &[1])).unwrap();
     let mut second = fixture.create_options("b", 4, fixture.list_key_files("", &[1, 2]));
     assert_error(
         describe_error(fixture.recover_into("b", &second)),
@@ -357,4 +393,97 @@ fn the_genesis_has_the_revocations_of_the_key_records_and_of_the_operator() {
         describe_error(fixture.recover_into("b", &options)),
         "--revoke train:1000",
     );
+}
+
+#[test]
+fn keys_that_are_restored_from_copies_sign_no_second_manifest_of_an_epoch() {
+    let fixture = Fixture::create();
+    let key_files = fixture.list_key_files("", &[0, 1]);
+    let backups = Vec::from_iter(key_files.iter().map(|path| fs::read(path).unwrap()));
+    let [first, second] = ["a", "b"].map(|it| fixture.create_options(it, 4, key_files.clone()));
+    fixture.recover_into("a", &first).unwrap();
+    (key_files.iter().zip(backups)).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    assert_error(
+        describe_error(fixture.recover_into("b", &second)),
+        "pass --epoch 2",
+    );
+}
+
+#[test]
+fn keys_that_signed_a_manifest_sign_no_replacement_for_an_earlier_epoch() {
+    let fixture = Fixture::create();
+    let (config, key_files) = (&fixture.cluster.config, fixture.list_key_files("", &[0, 1]));
+    let replace_keys = |config, name, key_files| {
+        let log = StatementLog::load(config).unwrap().unwrap();
+        describe_error(replace_recovery_keys(
+            config,
+            &log,
+            key_files,
+            &fixture.get_path(name),
+        ))
+    };
+    let spare_key = fixture.list_key_files("", &[2]);
+    replace_keys(config, "begun", &spare_key).unwrap();
+    let options = fixture.create_options("a", 4, key_files.clone());
+    let report = fixture.recover_into("a", &options).unwrap();
+    let expected = "has signed the manifest of epoch=1";
+    assert_error(replace_keys(config, "outdated", &key_files), expected);
+    let result = sign_last_statement(&fixture.get_path("begun"), &key_files[..1]);
+    assert_error(describe_error(result), expected);
+    replace_keys(&report.cluster, "current", &key_files).unwrap();
+}
+
+#[test]
+fn keys_that_succeed_lost_ones_follow_no_statement_of_an_earlier_set() {
+    let fixture = Fixture::create();
+    let config = &fixture.cluster.config;
+    let log = StatementLog::load(config).unwrap().unwrap();
+    // Only a device has stored this replacement.
+    let key_files = fixture.list_key_files("", &[0, 1]);
+    replace_recovery_keys(config, &log, &key_files, &fixture.get_path("second")).unwrap();
+    let mut statements = read_statements(&fixture.get_path("second/recovery.bin")).unwrap();
+    let create_keys = |name| {
+        let config = ClusterConfig {
+            recovery_keys: None,
+            ..config.clone()
+        };
+        vumara_config::replace_toml(&config.path, vumara_config::Visibility::Public, &config)
+            .unwrap();
+        let provisioning_file = fixture.get_path("provisioning.key");
+        create_first_keys(&config, &provisioning_file, &fixture.get_path(name)).unwrap()
+    };
+    assert!(create_keys("third").key_set > 1);
+
+    // This machine's clock is behind that of the previous creation.
+    statements[0].statement.key_set = 4_000_000_000;
+    write_statements(&fixture.get_path("recovery.bin"), &statements).unwrap();
+    assert_eq!(create_keys("fourth").key_set, 4_000_000_002);
+}
+
+#[test]
+fn a_discard_finds_the_key_records_above_the_previous_cluster_file() {
+    let fixture = Fixture::create();
+    let options = fixture.create_options("a", 4, fixture.list_key_files("", &[0, 1]));
+    let new = fixture.recover_into("a", &options).unwrap().cluster;
+    install_public_files(&fixture.get_path("cluster.toml"), &fixture.get_path("a")).unwrap();
+    let train = new.roster.get_device_id(DeviceClass::Train(0)).unwrap();
+    let provisioning_file = fixture.get_path("provisioning.key");
+    let mut provisioning =
+        ProvisioningFile::open(&fixture.cluster.config, &provisioning_file).unwrap();
+    (provisioning.keys.issued_generations).raise_range(train, 1..=1);
+    provisioning.save_keys().unwrap();
+    drop(provisioning);
+
+    let old = ClusterConfig::load(&fixture.get_path("before-epoch-1")).unwrap();
+    let mut options = fixture.create_options("b", 4, Vec::new());
+    options.epoch = Some(2);
+    let report = recover_cluster(&old, &options, &fixture.get_path("b")).unwrap();
+    assert_eq!(report.raised_generations[0].device, train);
+    assert!(!fixture.get_path("before-epoch-1/key-records.toml").exists());
+
+    fs::remove_file(provisioning_file).unwrap();
+    let result = recover_cluster(&old, &options, &fixture.get_path("c"));
+    assert_error(describe_error(result), "pass --provisioning");
+    options.accepts_missing_key_records = true;
+    recover_cluster(&old, &options, &fixture.get_path("c")).unwrap();
 }

@@ -5,8 +5,10 @@ use vumara_change::{
 };
 use vumara_config::{ClusterConfig, ClusterDirectory};
 use vumara_protocol::{
-    Answer, AnswerCertificate, AnswerProof, KEY_ACTIVATION_TICKS, SignatureDomain, SigningKey,
+    Answer, AnswerCertificate, AnswerProof, KEY_ACTIVATION_TICKS, Release, SignatureDomain,
+    SigningKey, UpgradeCertificate, UpgradeStatement, UpgradeVote,
 };
+use vumara_service::upgrade::{Installation, UpgradeRecord};
 
 use super::*;
 
@@ -119,7 +121,11 @@ impl Fixture {
     }
 
     /// Writes the directories of the first `N` replicas, each with `records`.
-    fn write_survivors<const N: usize>(&self, name: &str, records: &[LogRecord]) -> [PathBuf; N] {
+    pub(super) fn write_survivors<const N: usize>(
+        &self,
+        name: &str,
+        records: &[LogRecord],
+    ) -> [PathBuf; N] {
         std::array::from_fn(|index| {
             let replica = ReplicaId::new(index).unwrap();
             let identity = get_storage_identity(&self.cluster.config, replica);
@@ -199,6 +205,7 @@ fn a_later_epoch_is_discarded_only_on_request_and_its_number_is_not_reused() {
         ..get_storage_identity(&fixture.cluster.config, ReplicaId::FIRST)
     };
     let later = fixture.write_survivor_as(identity, "later", &[], &[]);
+    let later = fixture.write_manifest(later, 2);
     fixture.assert_refused(&[&old, &later], "an input is of epoch=2");
     let report = fixture.assert_closures(&[&old, &later], true, &[2, 3, 4]);
     assert_eq!(report.cluster.epoch, 3);
@@ -322,6 +329,7 @@ fn a_recovery_that_discards_or_skips_an_epoch_may_have_lost_batches() {
         ..get_storage_identity(&fixture.cluster.config, ReplicaId::FIRST)
     };
     let later = fixture.write_survivor_as(identity, "later", &[], &[]);
+    let later = fixture.write_manifest(later, 1);
     for (later, epoch) in [(Some(later), None), (None, Some(2))] {
         let options = RecoveryOptions {
             accepts_data_loss: later.is_some(),
@@ -402,4 +410,89 @@ fn a_log_with_a_record_of_another_release_is_not_intact() {
         .unwrap_err()
         .to_string();
     assert!(message.contains("the release that wrote it"), "{message}");
+}
+
+#[test]
+fn logs_of_a_later_format_are_partial_and_are_not_discarded_for_fewer_others() {
+    let fixture = Fixture::create();
+    let survivors = fixture.write_survivors::<5>("survivor", &fixture.list_records(1..=4));
+    survivors[3..]
+        .iter()
+        .for_each(|path| raise_format_version(path));
+    let report = fixture.recover_from(&survivors.each_ref(), false).unwrap();
+    assert_eq!(report.intact_count, 3);
+    let error = (fixture.recover_from(&survivors.each_ref()[2..], true)).unwrap_err();
+    assert!(
+        error.to_string().contains("the release that wrote"),
+        "{error}"
+    );
+
+    raise_format_version(&fixture.get_path("replica-0/data"));
+    let evidence = fixture.collect_as(0, "evidence");
+    fixture.recover_without_proven_loss(&[&survivors[0], &evidence]);
+    fixture.install_output(0, 0).unwrap();
+}
+
+#[test]
+fn an_epoch_without_any_batch_is_recovered_from_its_genesis_on_request() {
+    let fixture = Fixture::create();
+    let unused = fixture.write_survivor("unused", &[], &[]);
+    fixture.assert_refused(
+        &[&unused],
+        "--accept-data-loss if that epoch never answered",
+    );
+    assert!(
+        fixture
+            .assert_closures(&[&unused], false, &[])
+            .may_have_lost_answers
+    );
+    let empty = fixture.get_path("empty");
+    fs::create_dir(&empty).unwrap();
+    assert!(fixture.recover_from(&[&empty], true).is_err());
+}
+
+/// Replaces the metadata in `directory` with that of a later release.
+fn raise_format_version(directory: &std::path::Path) {
+    let mut metadata = b"any payload VMRA\xff\0\0\0".to_vec();
+    metadata.extend(xxhash_rust::xxh3::xxh3_128(&metadata).to_le_bytes());
+    fs::write(directory.join("metadata"), metadata).unwrap();
+}
+
+#[test]
+fn a_certified_state_that_only_another_release_can_read_is_never_discarded() {
+    let fixture = Fixture::create();
+    let image = SnapshotImage::new(fixture.get_id(5), vec![200; 64]);
+    let statement = UpgradeStatement {
+        number: 1,
+        checkpoint: image.checkpoint,
+        release: Release {
+            program_digest: Default::default(),
+            version: "1".into(),
+            state_version: 4,
+        },
+    };
+    for (signer_count, is_refused) in [(5, true), (2, false)] {
+        let sign_upgrade = |it| (UpgradeVote::sign(&it, statement.clone()).signature, it);
+        let signatures = fixture.list_identities(signer_count).map(sign_upgrade);
+        let record = UpgradeRecord {
+            certificate: UpgradeCertificate {
+                statement: statement.clone(),
+                signatures: signatures
+                    .map(|(signature, it)| (it.replica, signature))
+                    .collect(),
+            },
+            is_history_lost: false,
+            snapshot: None,
+            original_snapshot: Some(image.bytes.clone()),
+            batches: Vec::new(),
+        };
+        let path =
+            fixture.write_survivor(&signer_count.to_string(), &fixture.list_records([1]), &[]);
+        let identity = get_storage_identity(&fixture.cluster.config, ReplicaId::FIRST);
+        let installation = Installation::new(Arc::new(OsFileSystem), &path, &path, identity);
+        installation.write_record(&record).unwrap();
+        let error = fixture.recover_from(&[&path], true).err();
+        let names_release = error.map(|it| it.to_string().contains("the release that ran before"));
+        assert_eq!(names_release, is_refused.then_some(true));
+    }
 }

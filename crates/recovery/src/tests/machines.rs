@@ -164,6 +164,7 @@ fn a_lost_key_file_needs_the_provisioning_file() {
     let mut options = RecoveryOptions {
         survivors,
         accepts_data_loss: true,
+        accepts_missing_key_records: true,
         renewed_replicas: [ReplicaId::FIRST].into(),
         ..RecoveryOptions::default()
     };
@@ -443,4 +444,37 @@ fn an_epoch_of_a_later_release_is_not_installed() {
     fs::remove_dir_all(&machine).unwrap();
     assert_error(fixture.install_output(3, 3), "state_version=200");
     assert!(!machine.exists());
+}
+
+#[test]
+fn a_new_machine_gets_the_revoked_observers_and_the_checkpoint_interval_of_the_others() {
+    let fixture = Fixture::create();
+    let directory = &fixture.cluster.directory;
+    let mut inputs = vec![fixture.write_survivor("survivor", &fixture.list_records(1..=4), &[])];
+    for (index, observers, interval_ms) in
+        [(0, vec![7], 4_000), (1, vec![7], 4_000), (2, vec![], 9_000)]
+    {
+        vumara_server::ReplicaConfig::edit_file(
+            directory,
+            ReplicaId::new(index).unwrap(),
+            |config| {
+                config.revoked_observers.extend(observers);
+                config.consensus.checkpoint_interval_ms = interval_ms;
+            },
+        )
+        .unwrap();
+        inputs.push(fixture.collect_as(index, "evidence"));
+    }
+    fixture.recover_without_proven_loss(&Vec::from_iter(&inputs));
+    fs::remove_dir_all(fixture.get_path("replica-3")).unwrap();
+    fixture.install_output(3, 3).unwrap();
+    let config =
+        vumara_server::ReplicaConfig::load(&fixture.get_path("replica-3/replica.toml")).unwrap();
+    assert_eq!(
+        (
+            config.revoked_observers,
+            config.consensus.checkpoint_interval_ms
+        ),
+        ([7].into(), 4_000)
+    );
 }

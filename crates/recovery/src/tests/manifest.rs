@@ -13,7 +13,7 @@ fn get_first_link(config: &ClusterConfig) -> SignedLink {
 
 impl Fixture {
     /// Recovers from a survivor at height 4 that has the links of `known`.
-    fn recover_lagging(&self, name: &str, known: &ClusterConfig) -> RecoveryReport {
+    pub(super) fn recover_lagging(&self, name: &str, known: &ClusterConfig) -> RecoveryReport {
         let survivor = self.write_survivor(name, &self.list_records(1..=4), &[]);
         (known.write_changes(&survivor.join(ClusterDirectory::CHANGES_FILE))).unwrap();
         self.recover_from(&[&survivor], true).unwrap()
@@ -223,6 +223,7 @@ fn no_key_of_a_discarded_epoch_stays_valid() {
     let options = RecoveryOptions {
         audit_tail: Some(AuditTail {
             highest_epoch: 3,
+            statements: [1, 3].map(|epoch| fixture.sign_manifest(epoch)).into(),
             later_links: links.into(),
             ..fixture.create_audit_tail(4, 4)
         }),
@@ -272,7 +273,8 @@ impl Fixture {
         let mut log = ChangeLog::default();
         (links.iter()).for_each(|it| log.append_inherited(it.decode_link().unwrap(), it.clone()));
         let image = vumara_execution::replace_snapshot_changes(&self.create_snapshot(1), &log);
-        self.write_survivor_as(identity, "later", records, &[&image.unwrap()])
+        let path = self.write_survivor_as(identity, "later", records, &[&image.unwrap()]);
+        self.write_manifest(path, 1)
     }
 
     /// Recovers from `later` and 3 intact directories of epoch 0.
@@ -401,4 +403,83 @@ fn a_move_in_a_discarded_epoch_is_reported_unless_an_address_option_repeats_it()
         assert_eq!(report.cluster.replicas[0].addresses, expected);
         assert_eq!(report.unverified_changes.is_empty(), is_repeated);
     }
+}
+
+#[test]
+fn a_file_of_changes_from_the_old_epoch_keeps_the_links_that_the_recovery_has_rewritten() {
+    let fixture = Fixture::create();
+    let [first, second] = fixture.confirm_change();
+    let mut records = fixture.list_records(1..=6);
+    records.push(fixture.certify_statement(Statement::Finalize(second.id()), 5));
+    records.extend([first, second].map(LogRecord::Batch));
+    let survivor = fixture.write_survivor("survivor", &records, &[]);
+    let new = fixture.recover_without_proven_loss(&[&survivor]).cluster;
+    let path = new.path.with_file_name(ClusterDirectory::CHANGES_FILE);
+    for (height, expected_number) in [(8, 1), (9, 0)] {
+        fixture.publish_change(height).write_changes(&path).unwrap();
+        let loaded = ClusterConfig::load(&new.path).unwrap();
+        assert_eq!(
+            (loaded.number(), &loaded.replicas),
+            (expected_number, &new.replicas)
+        );
+    }
+}
+
+#[test]
+fn an_installation_keeps_the_changes_that_the_machine_has_of_the_new_epoch() {
+    let fixture = Fixture::create();
+    let options = fixture.create_options("a", 4, fixture.list_key_files("", &[0, 1]));
+    let mut new = fixture.recover_into("a", &options).unwrap().cluster;
+    let link = Link {
+        amendment: fixture.create_amendment(),
+        epoch: 1,
+        height: 9,
+        first_tick: 90,
+    };
+    let mut signed = SignedLink::create_unsigned(link, 1, 9);
+    let leaf = signed.certificate.answer.compute_leaf();
+    for replica in ReplicaId::all().take(3) {
+        let name = crate::machine::get_new_key_name(new.get_replica(replica).public_key);
+        let path = fixture
+            .cluster
+            .directory
+            .get_replica_directory(replica)
+            .join(name);
+        let identity = Identity {
+            cluster: new.to_cluster(),
+            replica,
+            signer: Arc::new(
+                vumara_config::ReplicaKeys::load(&path)
+                    .unwrap()
+                    .to_signing_key(),
+            ),
+        };
+        signed.certificate.proofs.push(AnswerProof {
+            replica,
+            signature: identity.sign_payload(SignatureDomain::AnswerRoot, &leaf),
+            path: Default::default(),
+        });
+    }
+    new.add_change(signed.into()).unwrap();
+    new.write_changes(&fixture.get_path("changes.bin")).unwrap();
+    crate::install_public_files(&fixture.get_path("cluster.toml"), &fixture.get_path("a")).unwrap();
+    let installed = ClusterConfig::load(&fixture.get_path("")).unwrap();
+    assert_eq!((installed.epoch, installed.number()), (1, 1));
+}
+
+#[test]
+fn a_key_file_of_a_discarded_epoch_is_renewed_if_the_old_epoch_has_added_devices() {
+    let fixture = Fixture::create();
+    let [first, second] = fixture.confirm_change();
+    let mut records = fixture.list_records(1..=6);
+    records.push(fixture.certify_statement(Statement::Finalize(second.id()), 5));
+    records.extend([first, second].map(LogRecord::Batch));
+    let complete = fixture.write_survivor("complete", &records, &[]);
+    let lagging = fixture.write_survivor("lagging", &fixture.list_records(1..=4), &[]);
+    fixture.recover_without_proven_loss(&[&lagging]);
+    fixture.install_output(1, 1).unwrap();
+    let [discarded, untouched] = [1, 2].map(|index| fixture.collect_as(index, "evidence"));
+    let report = (fixture.recover_from(&[&complete, &discarded, &untouched], true)).unwrap();
+    let is_renewed = |index| (report.renewed_replicas).contains(&ReplicaId::new(index).unwrap());
+    assert_eq!([1, 2].map(is_renewed), [true, false]);
 }

@@ -1,10 +1,13 @@
 //! Recovery from constructed survivors, so that each test controls exactly what they hold.
 
 mod conflicts;
+mod fences;
 mod keys;
+mod limits;
 mod losses;
 mod machines;
 mod manifest;
+mod owners;
 mod stale;
 
 use std::fs;
@@ -170,6 +173,7 @@ impl Fixture {
             changes: Vec::new(),
             later_links: Vec::new(),
             highest_epoch: 0,
+            statements: Vec::new(),
         }
     }
 

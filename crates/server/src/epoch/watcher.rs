@@ -111,10 +111,11 @@ impl EpochWatcher {
 
     fn read_files(&self) {
         let mut log = self.log.lock();
-        if log.is_none() {
-            // An existing cluster gets its first recovery keys without a restart.
-            let cluster = ClusterConfig::load_initial(&self.config.cluster_file);
-            *log = (cluster.ok().and_then(|it| it.to_recovery_state())).map(StatementLog::new);
+        // A cluster gets its first recovery keys without a restart, and those that succeed lost ones.
+        if let Ok(cluster) = ClusterConfig::load_initial(&self.config.cluster_file)
+            && log.as_ref().map(StatementLog::get_initial_keys) != cluster.recovery_keys
+        {
+            *log = cluster.to_recovery_state().map(StatementLog::new);
         }
         let Some(log) = &mut *log else { return };
         let read_file = |path: PathBuf| {
@@ -136,8 +137,15 @@ impl EpochWatcher {
         let (key_set, epoch) = (log.state().keys.key_set, log.state().epoch);
         tracing::info!(key_set, epoch, "a peer had a new recovery statement");
         *self.served.lock() = Arc::new(ServedStatements::new(log.statements()));
+        self.store_statements(log);
+    }
+
+    /// The operator may replace the other file with one that lacks the manifest.
+    fn store_statements(&self, log: &StatementLog) {
         let [_, path] = self.config.list_statement_files();
-        if let Err(error) = write_statements(&path, log.statements()) {
+        if read_statements(&path).unwrap_or_default() != log.statements()
+            && let Err(error) = write_statements(&path, log.statements())
+        {
             tracing::warn!(%error, "cannot store the recovery statements");
         }
     }
@@ -179,6 +187,7 @@ impl EpochWatcher {
             let versions = Some(self.list_file_versions());
             if std::mem::replace(&mut file_versions, versions) != versions {
                 self.read_files();
+                (self.log.lock().iter()).for_each(|log| self.store_statements(log));
             }
             for fetcher in &mut fetchers {
                 if let Some(thread) = fetcher.thread.take_if(|it| it.is_finished()) {
