@@ -21,6 +21,7 @@ class BaseTrain(Device):
     """Sends requests to one cluster, and repeats them after notifications."""
 
     _INPUT_KIND = InputKind.REQUEST
+    _CAN_CONTINUE_SESSION = True
 
     def __init__(self, context: DeviceContext, keys: DeviceKeys) -> None:
         super().__init__(context, keys)
@@ -31,6 +32,8 @@ class BaseTrain(Device):
         """The newest request that is no repetition."""
         # Its lease, which its repetitions share.
         self._lease = Lease()
+        # Whether that request has become an input, which may have executed.
+        self._is_request_sent = False
         # The height of the newest answer to that request, if it was accepted.
         self._answer_height: int | None = None
         # The height of the newest certified reply, also to a refused or superseded request.
@@ -78,7 +81,7 @@ class BaseTrain(Device):
     def _send_request(self, request: Request) -> None:
         payload = encode_value(Request, request)
         self._check_payload(payload)
-        self.request, self._answer_height = request, None
+        self.request, self._answer_height, self._is_request_sent = request, None, False
         self.permission.retain_blocks(request.path)
         self._submit_input(payload)
 
@@ -103,6 +106,20 @@ class BaseTrain(Device):
     def _convert_registration(self, path: tuple[int, ...]) -> Request:
         """Return the request that keeps `path`, and asks for nothing."""
 
+    def _convert_executed_registration(self, reply: TrainReply) -> None:
+        """Replace a `Register` that waits to be sent again, if `reply` shows its path as held.
+
+        A second `Register` would be refused.
+        """
+        request, held_path = self.request, tuple(block.segment for block in reply.authority)
+        if self._is_request_sent and isinstance(request, Register) and request.path == held_path:
+            self._payload = encode_value(Request, self._convert_registration(held_path))
+
+    def _handle_takeover(self) -> None:
+        super()._handle_takeover()
+        # The held path may be the other process's.
+        self._is_request_sent = False
+
     def _send_deferred(self) -> None:
         if self._answer_height is not None and not self._lease.is_valid(self._clock()):
             self._is_deferred = False
@@ -110,7 +127,7 @@ class BaseTrain(Device):
 
     def _prepare_header(self, now_ms: int) -> tuple[int, int]:
         # The reply to this request covers all that correct replicas have stated so far.
-        self._occupations = OccupationVotes()
+        self._occupations, self._is_request_sent = OccupationVotes(), True
         return ACCEPTS_UNCONFIRMED, self._heights.find_oldest_height(now_ms)
 
     def _limit_lifetime(self, lifetime_ms: int) -> None:
@@ -128,6 +145,7 @@ class BaseTrain(Device):
         reply: TrainReply = decode_value(TrainReply, answer.decision)
         self.reply, self._reply_height = reply, answer.height
         if answered.input.kind is InputKind.OPEN:
+            self._convert_executed_registration(reply)
             if not self.permission.apply_description(reply):
                 self._limit_lifetime(0)
             return

@@ -8,7 +8,8 @@ use smallvec::SmallVec;
 use vumara_authority::Parameters;
 use vumara_protocol::frame::SessionHint;
 use vumara_protocol::{
-    DeviceKeys, Input, InputHeader, InputKind, MATCH_QUORUM, Outcome, ReplicaId, ReplicaMask,
+    DeviceKeys, Input, InputHeader, InputKind, MATCH_QUORUM, OPEN_CONTINUATION_FLAG, Outcome,
+    ReplicaId, ReplicaMask, encode_continued_session,
 };
 
 use crate::connections::{Connections, SessionKeys};
@@ -268,12 +269,27 @@ impl<T: Tally> Session<T> {
         (self.status, self.hints) = (SessionStatus::Opening, None);
         // A cluster that has lost a session may use its heights again.
         (self.probes, self.notifications) = (Vec::new(), None);
+        let (value, reference_height) = match self.find_continued_session() {
+            Some((generation, number)) => (
+                OPEN_CONTINUATION_FLAG,
+                encode_continued_session(generation, number),
+            ),
+            None => (0, outbox.nonces.next_u64()),
+        };
         let header = InputHeader {
             sequence: 0,
-            ..self.create_header(InputKind::Open, 0, outbox.nonces.next_u64())
+            ..self.create_header(InputKind::Open, value, reference_height)
         };
         let input = Input::new(header, outbox.layout.get_tag(self.handle));
         self.transmit_input(now, input, Ticket::OPEN, outbox);
+    }
+
+    /// Returns `own_session` if the next open rotates a train's keys, and so need not withhold blocks.
+    fn find_continued_session(&self) -> Option<(u16, u32)> {
+        let may_continue = matches!(self.handle, DeviceHandle::Train(_))
+            && !self.is_taken_over
+            && self.number != PROBE_SESSION;
+        (self.own_session).filter(|own| may_continue && own.0 < self.keys.generation)
     }
 
     /// Sends the next input of an open session, which supersedes the earlier ones.

@@ -25,6 +25,8 @@ pub(crate) struct SignedDevice {
     last_ticket: Ticket,
     /// The payload of `last_ticket`, while it waits for the session to open or for a height.
     deferred_payload: Option<Vec<u8>>,
+    /// `last_ticket` was sent in an earlier session, where it may have executed.
+    is_resent: bool,
     /// Present if `last_ticket` is a command that may need a second dispatcher.
     command_date: Option<CommandDate>,
     /// The date of every later command, instead of that of its call.
@@ -48,6 +50,7 @@ impl SignedDevice {
             is_in_network: false,
             last_ticket: Ticket::default(),
             deferred_payload: None,
+            is_resent: false,
             command_date: None,
             fixed_date: None,
             repeatable_payload: None,
@@ -173,6 +176,7 @@ impl SignedDevice {
         if let Some((ticket, payload)) = unanswered
             && ![Ticket::OPEN, self.repeated_ticket].contains(&ticket)
         {
+            self.is_resent |= ticket == self.last_ticket;
             self.deferred_payload.get_or_insert(payload);
         }
         if self.deferred_payload.is_none() {
@@ -194,7 +198,7 @@ impl SignedDevice {
     }
 
     fn send_payload(&mut self, now: Micros, payload: Vec<u8>, outbox: &mut Outbox) -> Ticket {
-        self.deferred_payload = Some(payload);
+        (self.deferred_payload, self.is_resent) = (Some(payload), false);
         self.last_ticket.advance();
         self.session.skip_number_query();
         self.send_deferred(now, outbox);
@@ -313,6 +317,7 @@ impl SignedDevice {
             }
             Some(Certification::Answer(settled)) => {
                 self.update_permission(&settled);
+                self.convert_executed_registration(&settled.certificate.answer);
                 self.session.publish_answer(now, settled, outbox);
                 self.apply_later_occupations(outbox);
                 if self.deferred_payload.is_some() {
@@ -322,6 +327,22 @@ impl SignedDevice {
             }
         }
         Ok(())
+    }
+
+    /// Replaces a `Register` that waits to be sent again by its repetition, if `answer` opens the
+    /// session and shows that the train holds its path. A second `Register` would be refused.
+    fn convert_executed_registration(&mut self, answer: &Answer) {
+        if self.is_resent
+            && !self.session.is_taken_over
+            && answer.outcome == Outcome::SessionOpened
+            && let Some(repetition) = &self.repeatable_payload
+            && let Some(payload) = &mut self.deferred_payload
+            && let Ok(Request::Register { path }) = Request::decode(payload)
+            && let Ok(reply) = TrainReply::decode(&answer.decision)
+            && reply.authority.iter().map(|held| held.segment).eq(path)
+        {
+            payload.clone_from(repetition);
+        }
     }
 
     fn update_permission(&mut self, settled: &SettledAnswer) {

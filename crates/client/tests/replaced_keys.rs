@@ -3,9 +3,11 @@
 mod support;
 
 use support::*;
-use vumara_authority::{Command, RestrictionId};
+use vumara_authority::{Command, Encoding, Request, RestrictionId, SegmentId};
 use vumara_client::{DeviceHandle, GroupId, SessionStatus};
-use vumara_protocol::{Answer, InputKind, Outcome};
+use vumara_protocol::{
+    Answer, InputKind, OPEN_CONTINUATION_FLAG, Outcome, encode_continued_session,
+};
 
 /// The command may have executed, and the next session would execute it again.
 #[test]
@@ -53,5 +55,58 @@ fn unanswered_command_is_not_repeated_under_the_next_keys() {
         let repeated =
             inputs.find(|it| it.header.generation == 1 && it.payload() == sent.payload());
         assert_eq!(repeated, None);
+    }
+}
+
+#[test]
+fn rotation_continues_only_the_session_of_this_process() {
+    // The current session of generation 1, and whether the open continues one.
+    for (generation, stated_session, expected) in [(1, 0, true), (1, 1, false), (0, 1, false)] {
+        let mut mock = MockCluster::new();
+        let handle = DeviceHandle::Train(mock.add_train(0));
+        let keys = derive_keys(ROSTER.sensor_count, generation);
+        mock.client.replace_keys(mock.now, handle, keys).unwrap();
+        assert_eq!(mock.get_last_input().header.value, 0);
+        mock.state_session(stated_session);
+        let header = mock.get_last_input().header;
+        assert_eq!(header.value == OPEN_CONTINUATION_FLAG, expected);
+        assert_eq!(
+            header.reference_height == encode_continued_session(0, 1),
+            expected
+        );
+    }
+}
+
+#[test]
+fn executed_registration_is_repeated_as_a_move_under_the_next_keys() {
+    let path = vec![SegmentId(0), SegmentId(2)];
+    let registration = Request::Register { path: path.clone() };
+    let repetition = Request::Move { path, marks: 0 };
+    // Whether the registration precedes the rotation, and the path that the open shows.
+    let cases: [(bool, &[u32], &Request); 4] = [
+        (true, &[0, 2], &repetition),
+        (true, &[], &registration),
+        (true, &[0, 2, 4], &registration),
+        (false, &[0, 2], &registration),
+    ];
+    for (is_sent, held_segments, expected) in cases {
+        let mut mock = MockCluster::new();
+        let train = mock.add_train(0);
+        if is_sent {
+            (mock.client.send_request(mock.now, train, &registration)).unwrap();
+        }
+        let keys = derive_keys(ROSTER.sensor_count, 1);
+        (mock
+            .client
+            .replace_keys(mock.now, DeviceHandle::Train(train), keys))
+        .unwrap();
+        if !is_sent {
+            (mock.client.send_request(mock.now, train, &registration)).unwrap();
+        }
+        mock.state_session(0);
+        let mut reply = create_grant(held_segments);
+        reply.outcome = vumara_authority::Outcome::Described;
+        mock.answer_last_input(&reply);
+        assert_eq!(mock.get_last_input().payload(), expected.encode());
     }
 }
