@@ -28,6 +28,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [voted-rules](voted-rules.md): why withheld blocks, changes and recoveries are events of the four implementations.
 - [serials](serials.md): which restriction or removal a delayed command means.
 - [switch-rules](switch-rules.md): the voted rules of switches, and the gaps that their readers found.
+- [rules-of-0.5](rules-of-0.5.md): releases, old proofs and key rotations, and what the clients of 0.4.0 constrain.
 - [controller-identifiers](controller-identifiers.md): the replica side of switch controllers: identifiers, roles and notifications.
 - [python-switches](python-switches.md): the Python controller, and switches in the second checker.
 - [switch-controller](switch-controller.md): the controller's client, and the history checks of switches.

@@ -19,7 +19,7 @@ released program and `vumara dispatch lift 7` send.
 | The same, with a tolerance of 1 or 2 s | A stall within the tolerance lifts the later object, which b7aab04 prevented. |
 | **The object existed at the command's reference height. If its identifier was used before, it also predates the command's wait.** | Chosen |
 
-So one inference stays: the wait, for reused identifiers. Reuse itself is recorded, in 65,536 buckets that are never cleared. A collision costs only a
+So one inference stays: the wait. It counts for reused identifiers, and [for any](bugs/bug-stalled-lift-deletes-first-use.md) if it exceeds 2 s. Reuse itself is recorded, in 65,536 buckets that are never cleared. A collision costs only a
 repetition 3 s later, or `--serial`.
 
 A recovery can lose the record of an identifier's use. A command without a serial that is called while no such restriction exists, and that gets its first

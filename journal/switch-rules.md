@@ -28,7 +28,8 @@ Each implementer read the rules for a counterexample. The first five cases chang
 | A passage or handover into an occupied block without an observation gets a command that stays deferred, although the switch lies right. | If the report shows all its positions, the reply carries the command without them. |
 | A recovery with lost answers deletes clamps that are still in place. | `recover` lists them, so that dispatchers repeat them under the hold. |
 | A clamped switch that reports `Trailed` counts as proven. | None. A trailed switch is the usual reason for a clamp. |
-| A train that restarts before its switch has moved waits for the withholding, and a jam gets no retry while the block is held. | None. The train can release the block, or staff can clamp. |
+| A train that restarts before its switch has moved waits for the withholding. | A block whose command has positions is not withheld. |
+| A jam, or the deletion of a clamp, gets no new command while the block is held. | None. An automatic retry could move a switch on which staff work, and only the train's release proves that it relies on no earlier proof. A recall obtains that release. |
 
 A reading of the device layer found one more. Controllers have dispatchers' identifiers, and rule 14 counted them, so a single dispatcher could never have lifted a recovery's stop.
 
@@ -37,7 +38,7 @@ A reading of the device layer found one more. Controllers have dispatchers' iden
 | Case | Options | Choice |
 |---|---|---|
 | A cut-off epoch gave a train a passage over a switch, and the new epoch then carried a recovered command that moved it. | Remove the positions of recovered commands; defer all movements under the recovery's stop | The latter. It also covers a new `MoveSwitch`, and no holder has to release its block. |
-| After a radio outage, a proof that is only older than the request stops a train that stands on the switch. | An unconfirmed state for entered blocks | Open. It errs on the safe side, and the fix changes the validity of a permission in both clients. |
+| After a radio outage, a proof that is only older than the request stops a train that stands on the switch. | An unconfirmed state for entered blocks | [Adopted in 0.5.0](rules-of-0.5.md). |
 
 Seed 6,100,000,153 then permitted a train over a moving switch. A change had retired its block during the movement, and with it the pending command. The switch had not yet unlocked, so the
 successor's controller reported a position. A controller now reports none during a movement that it has not begun. Refusing the change while a command is pending was the alternative, but a dead controller would then prevent it for ever.

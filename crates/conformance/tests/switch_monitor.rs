@@ -139,14 +139,17 @@ fn each_defect_of_a_switch_record_is_rejected() {
     assert!(fixture.monitor.check_snapshot(&snapshot).is_err());
 }
 
-/// A known issue: rule 33 has no unconfirmed state for a block that a train has entered.
+/// Rule 33 marks the stop as unconfirmed, so the train keeps its earlier permission.
 #[test]
-#[should_panic(expected = "the train is stopped")]
 fn old_proof_does_not_stop_a_train_inside_its_block() {
     let mut fixture = start_junction(SUBJECT);
     fixture.expect_grant(0, &[0, 2]);
     fixture.advance_time(6_000);
     fixture.report([1], Occupied);
     let reply = fixture.send_request_at(0, fixture.time_ms + 1, &build_move(&[0, 2]));
-    assert!(!reply.authority[1].is_stopped, "the train is stopped");
+    assert_eq!(
+        reply.authority[1].detection,
+        vumara_authority::Detection::Occupied
+    );
+    assert_eq!(reply.unconfirmed_mask & 0b10, 0b10);
 }

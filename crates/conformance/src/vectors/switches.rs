@@ -509,3 +509,39 @@ pub fn move_in_a_closure_is_never_deferred_for_a_repair(subject: Subject) {
         expect_command(&mut fixture, Position(0), position_indexes);
     }
 }
+
+/// Rules 26 and 32: after a jam or the deletion of a clamp, only a release allows another command.
+pub fn recall_and_new_grant_command_a_held_switch(subject: Subject) {
+    for has_clamp in [false, true] {
+        let mut fixture = start_junction(subject);
+        if has_clamp {
+            fixture.confirm_command(&build_clamp(Some(1)));
+            fixture.expect_grant(0, &[0, 4]);
+            fixture.confirm_command(&build_clamp(None));
+        } else {
+            fixture.expect_grant(0, &[0, 4]);
+            let serial = expect_command(&mut fixture, Position(0), &[1]);
+            report_switch(&mut fixture, Undetected, serial);
+        }
+        assert_eq!(
+            report_switch(&mut fixture, Undetected, None),
+            SwitchReply::Idle
+        );
+        assert!(is_stopped_before(&mut fixture, 4));
+
+        let train = TrainId(0);
+        let order = Command::Yield {
+            train,
+            block: JUNCTION,
+            leader: None,
+        };
+        fixture.expect_applied(0, &order);
+        fixture.expect_move(0, &[0, 4], 2, obstruct_by_train(1, u32::MAX));
+        release_junction(&mut fixture);
+        fixture.expect_applied(0, &Command::WithdrawYield { train });
+        assert!(is_stopped_before(&mut fixture, 4));
+        let serial = expect_command(&mut fixture, Undetected, &[1]);
+        report_switch(&mut fixture, Position(1), serial);
+        assert!(!is_stopped_before(&mut fixture, 4));
+    }
+}

@@ -1,0 +1,8 @@
+# A stalled lift deleted a later stop
+
+- **Found by:** A model tester.
+- **Symptom:** A console stalled before its first height. Its `Lift` then deleted a stop that had been imposed during the stall, with an identifier that had never been used.
+- **Cause:** Rule 24 counted a command's wait only for reused identifiers.
+- **Fix:** It also counts any wait of over 2 s.
+- **Test:** The vector `stalled_command_applies_to_no_later_object`.
+- **Cost:** A shorter stall still cannot be told from a new console's start, which must be able to lift what was just imposed. Only a serial closes that window.
