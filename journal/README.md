@@ -35,6 +35,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [wait-queue](wait-queue.md): the order in which waiting trains get track.
 - [diversity](diversity.md): why there are four implementations of the rules.
 - [crossing](crossing.md): how a client takes track in several areas, and which rules for claims starved trains.
+- [known-blocks](known-blocks.md): what a train may assume about its position, its direction and the blocks under its rear.
 - [continental-network](continental-network.md): the traffic of 12 areas, and their runs on separate machines.
 - [network-console](network-console.md): what an order to several areas reaches, and what its output may claim.
 - [area-layouts](area-layouts.md): dividing a layout into areas, and the files of a network.

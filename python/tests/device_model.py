@@ -266,6 +266,7 @@ class TrainModel(DeviceModel):
             del path[1]
         if self.random.random() < 0.15:
             path = [segment + 1 for segment in reversed(path)]
+        self.path = path
         self.retain_blocks(path)
         assert self.make_call("send_move", *path)
 
@@ -274,7 +275,7 @@ class TrainModel(DeviceModel):
         for index, segment in enumerate(path):
             if segment // 2 not in blocks or not is_connected(path[: index + 1]):
                 break
-            self.blocks.append(replace(blocks[segment // 2], segment=segment))
+            self.blocks.append(blocks[segment // 2])
 
     def check_input(self, _):
         self.newest = (self.now_ms, self.now_ms + self.lifetime_ms)
@@ -327,6 +328,7 @@ class TrainModel(DeviceModel):
         if outcome is Outcome.EXECUTED:
             self.record_sight(self.reply.authority)
             self.blocks = list(self.reply.authority)
+            self.retain_blocks(self.path)
             if isinstance(self.reply.outcome, Accepted):
                 self.accepted = self.newest
             return
@@ -335,7 +337,7 @@ class TrainModel(DeviceModel):
             if block.segment // 2 not in held:
                 self.limit_lifetime(0)
                 return
-            described = replace(held[block.segment // 2], segment=block.segment)
+            described = held[block.segment // 2]
             if (block.detection, described.detection) == (Detection.CLEAR, Detection.UNKNOWN):
                 described = replace(described, detection=Detection.CLEAR)
             is_stopped = block.is_stopped or described.is_stopped
@@ -370,7 +372,7 @@ class TrainModel(DeviceModel):
         if self.now_ms >= self.accepted[1] or self.reply.stop_order:
             return []
         expected = []
-        for block in self.blocks:
+        for block in (each for each in self.blocks if each.segment in self.path):
             if expected or block.segment // 2 == link:
                 is_passable = block.detection is Detection.CLEAR or block.is_on_sight
                 if block.is_stopped or (expected and not is_passable):

@@ -25,7 +25,7 @@ def build_programs() -> dict[str, str]:
     """Build the workspace's binaries and scripted devices, and return their paths by name."""
     # This selection has the features of the Rust tests' build. Another one would replace the
     # binaries while concurrent tests start them.
-    examples = ("scripted_device", "piped_train", "piped_network_train")
+    examples = ("scripted_device", "scripted_train", "piped_train", "piped_network_train")
     selection = ["--workspace", "--bins", *(f"--example={name}" for name in examples)]
     command = ["cargo", "build", *selection, "--message-format=json"]
     output = subprocess.run(command, cwd=REPOSITORY, check=True, stdout=subprocess.PIPE).stdout

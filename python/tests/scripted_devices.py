@@ -79,6 +79,6 @@ class RustDevice:
         return bytes(result) if isinstance(result, list) else result, inputs
 
 
-def start_rust_process():
-    program = build_programs()["scripted_device"]
+def start_rust_process(name="scripted_device"):
+    program = build_programs()[name]
     return subprocess.Popen([program], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)

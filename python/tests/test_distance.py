@@ -30,8 +30,8 @@ def test_distance_runs_from_the_front(train, occupied_segments, changes, expecte
 
 def test_lapse_gives_0_and_wrong_arguments_are_refused(train, clock):  # noqa: F811
     certify_input(train, encode_reply(ACCEPTED))
-    for front_offset_m in (-1, 100.5, float("nan")):
-        with pytest.raises(ValueError, match="must be from 0 to length_m=100"):
+    for front_offset_m in (-1, float("nan")):
+        with pytest.raises(ValueError, match="must be at least 0"):
             train.get_permitted_distance_m(TOPOLOGY, [0], front_offset_m)
     with pytest.raises(ConfigError, match="the train's layout"):
         train.get_permitted_distance_m(dataclasses.replace(TOPOLOGY, digest=bytes(32)), [0], 0)

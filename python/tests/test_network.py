@@ -170,13 +170,13 @@ def test_train_waits_before_a_dead_area_and_leaves_another_one(railway):
     railway.areas[1].start_replicas()
     railway.wait_for_permission(0, EASTBOUND)
 
-    # A new process knows nothing of its rear in the dead area.
+    # A new process has the stored state of its rear in the dead area.
     railway.areas[0].kill_replicas()
     railway.place_train(0, EASTBOUND[3:4])
     railway.positions[0] = EASTBOUND[2:4]
     train = railway.start_process(0)
     railway.request_path(0, EASTBOUND[2:])
-    railway.wait_for_permission(0, EASTBOUND[3:])
+    railway.wait_for_permission(0, EASTBOUND[2:])
     railway.positions[0] = EASTBOUND[3:4]
     railway.request_path(0, EASTBOUND[3:])
     train.wait_for_answers(TIMEOUT_S)
@@ -217,11 +217,14 @@ def test_stop_order_of_a_dead_area_applies_after_a_restart_until_its_end_is_cert
     railway.wait_until(lambda: railway.trains[0].replies[1].stop_order)
     railway.place_train(0, EASTBOUND[6:7])
     railway.areas[1].kill_replicas()
-    railway.start_process(0)
-    railway.request_path(0, EASTBOUND[6:])
-    end_s = time.monotonic() + 3
-    railway.wait_until(lambda: railway.list_permitted(0) or time.monotonic() >= end_s)
-    assert railway.list_permitted(0) == []
+    all_keys = railway.keys
+    for keys in ([all_keys[0], {}, all_keys[2]], all_keys):
+        railway.keys = keys
+        railway.start_process(0)
+        railway.request_path(0, EASTBOUND[6:])
+        end_s = time.monotonic() + 3
+        railway.wait_until(lambda s=end_s: railway.list_permitted(0) or time.monotonic() >= s)
+        assert railway.list_permitted(0) == []
 
     railway.areas[1].start_replicas()
     railway.execute_command(1, commands.Lift(1))

@@ -17,7 +17,8 @@ def apply_reply(permission, now_ms, unconfirmed=(), changes=None, **fields):
     changes |= {segment: UNKNOWN | changes.get(segment, {}) for segment in unconfirmed}
     mask = sum(1 << PATH.index(segment) for segment in unconfirmed)
     reply = decode_value(TrainReply, encode_reply(ACCEPTED, changes=changes, mask=mask, **fields))
-    permission.apply_reply(reply, Lease(now_ms, LIFETIME_MS), now_ms)
+    permission.retain_blocks(PATH)
+    permission.apply_reply(reply, Lease(now_ms, LIFETIME_MS))
 
 
 def list_segments(permission, now_ms, occupied_segments=(0,)):

@@ -326,6 +326,18 @@ def test_open_that_hides_an_old_clear_does_not_end_on_sight_movement(train, late
     assert train.get_permitted_path([2])[0].is_on_sight == expected
 
 
+def test_stop_reaches_a_train_whose_answers_take_half_its_lifetime(train, clock):
+    certify_input(train, encode_reply())
+    inputs = []
+    for _ in range(6):
+        train.send_move(PATH)
+        inputs.append(train.poll_transmission())
+        clock.now_ms += 2_000
+    assert get_permitted_segments(train) == PATH
+    certify_input(train, encode_reply(stop_order=3), sent=inputs[0])
+    assert get_permitted_segments(train) == []
+
+
 def test_restriction_in_a_refusal_is_obeyed(train):
     certify_input(train, encode_reply())
     train.send_move(PATH)

@@ -4,8 +4,8 @@ This module performs no I/O.
 """
 
 import functools
-from collections.abc import Collection, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from itertools import takewhile
 
 from .area_train import SILENCE_MS, AreaTrain
@@ -27,6 +27,7 @@ from .movement import (
     Wait,
 )
 from .network import NetworkSegment
+from .permission import BlockPermission, list_permitted_blocks
 
 Parts = dict[int, list[int]]
 """By area, in the order in which the stretch enters them, the indexes of its missing segments."""
@@ -51,7 +52,7 @@ class _Area:
     is_request_due: bool = False
     """It gets its next request even if that changes nothing."""
     has_restored_stop: bool = False
-    """A stop applied to an earlier process, and it has not answered since."""
+    """A stop applied to an earlier process, or before a release, and it has not answered since."""
     is_request_lost: bool = False
     """A recovery may have lost its last request, and it has not answered since."""
     is_claim_current: bool = False
@@ -87,8 +88,8 @@ class _Area:
     @property
     def has_stopped_block(self) -> bool:
         """Whether a block is stopped and not provisional. The other areas know nothing of it."""
-        blocks = self.train.reply.authority if self.train.reply else ()
-        return any(it.is_stopped and it.segment // 2 not in self.provisional_links for it in blocks)
+        blocks = self.train.permission.known_blocks
+        return any(blocks[link].is_stopped for link in self.kept_links & blocks.keys())
 
     def get_detection(self, segment: int) -> Detection:
         """Return the detection of a held segment."""
@@ -112,6 +113,8 @@ class Planner:
             area.train.handle_reply = functools.partial(self._handle_reply, area)
             area.train.handle_recovery = functools.partial(self._handle_recovery, area)
         self.path: tuple[NetworkSegment, ...] = ()
+        # An area for which the train has no keys was stopping an earlier process.
+        self._has_unliftable_stop = False
         self._marks: frozenset[int] = frozenset()
         self._is_moving = False
         self._stretch: tuple[NetworkSegment, ...] = ()
@@ -120,7 +123,22 @@ class Planner:
 
     def restore_stop(self, area: int) -> None:
         """Make a stop of `area`, which applied to an earlier process, apply until it answers."""
-        self._areas[area].has_restored_stop = True
+        if area in self._areas:
+            self._areas[area].has_restored_stop = True
+        else:
+            self._has_unliftable_stop = True
+
+    def restore_blocks(self, area: int, blocks: Iterable[HeldBlock]) -> None:
+        """Adopt what an earlier process last knew of its blocks in `area`, until that answers."""
+        known_blocks = {block.segment // 2: block for block in blocks}
+        self._areas[area].train.permission.known_blocks = known_blocks
+
+    def list_blocks_to_store(self, area: int) -> tuple[HeldBlock, ...]:
+        """Return what a later process must restore, which is nothing for a path within `area`."""
+        if {each for each, _ in self.path} == {area}:
+            return ()
+        blocks = self._areas[area].train.permission.known_blocks.values()
+        return tuple(replace(block, detection=Detection.UNKNOWN) for block in blocks)
 
     def find_stop_to_store(self, index: int) -> bool | None:
         """Return whether a later process must restore a stop, or `None` if no end is certified."""
@@ -150,50 +168,32 @@ class Planner:
         self, occupied_segments: Collection[NetworkSegment], now_ms: int
     ) -> tuple[NetworkBlock, ...]:
         """Return the permitted blocks, rear first, of a train on `occupied_segments`."""
-        path, links = self.path, {(area, segment // 2) for area, segment in occupied_segments}
-        indexes = [i for i, (area, segment) in enumerate(path) if (area, segment // 2) in links]
-        if not links or len(indexes) != len(links) or indexes[-1] - indexes[0] >= len(links):
+        is_stopped = any(area.is_stopping for area in self._areas.values())
+        if is_stopped or self._has_unliftable_stop or self._is_starting(now_ms):
             return ()
-        if self._is_starting(now_ms) or any(area.is_stopping for area in self._areas.values()):
-            return ()
-        blocks, front = [], indexes[-1]
-        for index in indexes:
-            block = self._find_block(index)
-            has_lapsed = not self._areas[path[index][0]].train.permission.is_valid(now_ms)
-            if block.block.is_stopped if block else not has_lapsed:
-                return ()
-            if has_lapsed and index == front:
-                return ()
-            blocks += [block] if block else []
-        return (*blocks, *self._list_blocks_ahead(front, now_ms))
+        path, links = self.path, [(area, segment // 2) for area, segment in self.path]
+
+        def judge_index(index: int, front: int) -> BlockPermission | None:
+            (area_index, segment), area = path[index], self._areas[path[index][0]]
+            if segment // 2 in area.provisional_links:
+                return None
+            links_ahead = [link for each, link in links[front + 1 : index] if each == area_index]
+            return area.train.permission.judge_segment(segment, links_ahead, now_ms)
+
+        occupied_links = {(area, segment // 2) for area, segment in occupied_segments}
+        blocks = list_permitted_blocks(links, occupied_links, judge_index)
+        last = max(blocks, default=len(path))
+        if last + 1 < len(path) and path[last + 1][0] != path[last][0]:
+            # The train stops before a dead area where it blocks no other.
+            front = min(blocks) + len(occupied_links) - 1
+            last = max((mark for mark in self._marks if front <= mark <= last), default=last)
+        return tuple(NetworkBlock(path[i][0], block) for i, block in blocks.items() if i <= last)
 
     def _is_starting(self, now_ms: int) -> bool:
         """Return whether a slower area may still show a stop in the reply to its first open."""
         times_ms = [area.train.first_reply_ms for area in self._areas.values()]
         first_ms = min((each for each in times_ms if each is not None), default=now_ms)
         return None in times_ms and now_ms < first_ms + SILENCE_MS
-
-    def _list_blocks_ahead(self, front: int, now_ms: int) -> list[NetworkBlock]:
-        path = self.path
-        blocks: list[NetworkBlock] = []
-        for index in range(front + 1, len(path)):
-            area, block = path[index][0], self._find_block(index)
-            links = {each.block.segment // 2 for each in blocks if each.area == area}
-            permission = self._areas[area].train.permission
-            if not block or not permission.admits_link(path[index][1] // 2, links, now_ms):
-                if area != path[index - 1][0]:
-                    # The train stops before a dead area where it blocks no other.
-                    marks = [mark for mark in self._marks if front <= mark < index]
-                    del blocks[max(marks, default=index - 1) - front :]
-                break
-            blocks.append(block)
-        return blocks
-
-    def _find_block(self, index: int) -> NetworkBlock | None:
-        area_index, segment = self.path[index]
-        area = self._areas[area_index]
-        block = area.train.permission.find_block(segment)
-        return NetworkBlock(area_index, block) if block and self._is_kept(index) else None
 
     def _handle_recovery(self, area: _Area) -> None:
         area.is_request_lost = area.train.request is not None
@@ -254,6 +254,7 @@ class Planner:
             is_needed = is_changed or (is_claim and not area.is_claim_current)
         area.is_request_due = False
         if is_needed:
+            area.has_restored_stop = area.is_stopping
             train.send_request(request)
             area.is_claim_current = is_claim
             links = {segment // 2 for segment in request.path}
@@ -281,7 +282,8 @@ class Planner:
     def _find_parts(self) -> Parts:
         missing = self._list_missing()
         end = min((mark for mark in self._marks if missing and mark >= missing[0]), default=None)
-        if end is None or any(area.forbids_extension for area in self._areas.values()):
+        is_forbidden = any(area.forbids_extension for area in self._areas.values())
+        if end is None or is_forbidden or self._has_unliftable_stop:
             return {}
         parts: Parts = {}
         for index in takewhile(lambda index: index <= end, missing):

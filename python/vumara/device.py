@@ -410,11 +410,14 @@ class Device(ABC):
         """Keep counting the votes on `sent`, since inputs may follow faster than their answers."""
         superseded = self._superseded
         superseded.append(sent)
-        while superseded and not self._heights.is_in_window(now_ms, superseded[0].first_sent_ms):
+        while superseded and not self._is_answer_useful(superseded[0], now_ms):
             del superseded[0]
         if len(superseded) > MAX_SUPERSEDED_COUNT:
             # The oldest stays, so that some input is answered at any rate of inputs.
             del superseded[1]
+
+    def _is_answer_useful(self, superseded: PendingInput, now_ms: int) -> bool:
+        return self._heights.is_in_window(now_ms, superseded.first_sent_ms)
 
     def _list_unanswered(self) -> list[PendingInput]:
         return [*([self.pending] if self.pending else []), *self._probes, *self._superseded]

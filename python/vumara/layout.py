@@ -40,19 +40,20 @@ class Topology:
         return self.lengths_m[self.blocks[segment // 2]]
 
 
-def compute_distance_m(blocks: Sequence[tuple[int, bool]], front_offset_m: float) -> float:
-    """Return the distance from a train's front to the end of its permitted `blocks`, or 0.
+def compute_distance_m(
+    segments: Sequence[tuple[Topology, int, bool]], front_offset_m: float
+) -> float:
+    """Return the distance from a train's front to the end of its permitted `segments`, or 0.
 
-    Each block is a length, and whether the train stands on it.
+    Each has its topology, and states whether the train stands on it.
     """
-    front = max((i for i, (_, is_occupied) in enumerate(blocks) if is_occupied), default=None)
+    if not front_offset_m >= 0:
+        raise ValueError(f"front_offset_m={front_offset_m} must be at least 0")
+    front = max((i for i, (_, _, is_occupied) in enumerate(segments) if is_occupied), default=None)
     if front is None:
         return 0
-    if not 0 <= front_offset_m <= blocks[front][0]:
-        raise ValueError(
-            f"front_offset_m={front_offset_m} must be from 0 to length_m={blocks[front][0]}"
-        )
-    return sum(length_m for length_m, _ in blocks[front:]) - front_offset_m
+    lengths_m = [topology.get_length_m(segment) for topology, segment, _ in segments[front:]]
+    return max(sum(lengths_m) - front_offset_m, 0)
 
 
 class _Reader:

@@ -2,9 +2,10 @@
 
 Each has its own file, which is written atomically after its predecessor. So processes that share a
 directory need no lock, and none can shorten the chain that another has stored. An empty file states
-that the area is stopping a network's train.
+that the area is stopping a network's train, and another has the last known state of its blocks.
 """
 
+import contextlib
 import logging
 import os
 import secrets
@@ -12,19 +13,25 @@ from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
+from .borsh import decode_value, encode_value
 from .chain import follow_link
 from .config import Cluster
+from .crypto import compute_hash
 from .errors import ConfigError, EncodingError
+from .movement import HeldBlock
 from .statement_files import encode_statement_file, list_statement_files, load_stored_statements
 
 RETRY_INTERVAL_MS = 1_000
 PROBE_BYTES = 4_096
 """A smaller file may fit into the metadata of a full file system."""
+BLOCKS_LABEL = b"vumara stored blocks 1"
+"""A file of blocks has this hash of their encoding, and then the encoding."""
 FAILURE_WARNINGS = {
     ".link": "a restart would trust replaced keys until this link is stored",
     ".manifest": "sensors do not report, and a restart would trust the previous epoch, until this"
     " manifest is stored",
     ".stop": "a restart would not know whether the area is stopping the train",
+    ".blocks": "a restart would not know the blocks under the train's rear",
     ".replacement": "a restart would trust replaced recovery keys until this file is stored",
 }
 
@@ -46,6 +53,17 @@ def has_stop_file(file: Path) -> bool:
     except OSError as error:
         return not isinstance(error, FileNotFoundError)
     return True
+
+
+def read_blocks_file(file: Path) -> tuple[HeldBlock, ...]:
+    """Return what `LinkWriter.save_blocks` has stored, or nothing if it is missing or damaged."""
+    try:
+        content = file.read_bytes()
+    except OSError:
+        return ()
+    if content[:32] != compute_hash(BLOCKS_LABEL, content[32:]):
+        return ()
+    return tuple(decode_value(tuple[HeldBlock, ...], content[32:]))
 
 
 def load_stored_links(cluster: Cluster) -> Cluster:
@@ -79,12 +97,15 @@ class LinkWriter:
         """The epoch in which the client would restart."""
         if cluster.link_directory is not None:
             _probe_directory(cluster.link_directory)
-        # Each file with its content, or `None` to delete it, and the epoch that it stores.
-        self._files: deque[tuple[Path, bytes | None, int]] = deque()
+        # Each file with its content, and the epoch that it stores.
+        self._files: deque[tuple[Path, bytes, int]] = deque()
+        # The newest and the written content of each train's files, or `None` for no file.
+        self._train_files: dict[Path, bytes | None] = {}
+        self._written_train_files: dict[Path, bytes | None] = {}
         self._executor = ThreadPoolExecutor(1, "link-store")
         self._last_write: Future[None] | None = None
         self._retry_at_ms = 0
-        self._last_warning: str | None = None
+        self._last_warnings: set[str] = set()
 
     def save_link(self, cluster: Cluster, encoding: bytes, now_ms: int) -> None:
         """Start to store the link that leads to `cluster`."""
@@ -107,13 +128,23 @@ class LinkWriter:
 
     def save_stop(self, file: Path, is_stopping: bool, now_ms: int) -> None:
         """Start to create or delete the result of `find_stop_file`."""
-        self._files.append((file, b"" if is_stopping else None, 0))
-        self._start_write(now_ms)
+        self._save_train_file(file, b"" if is_stopping else None, now_ms)
+
+    def save_blocks(self, file: Path, blocks: tuple[HeldBlock, ...], now_ms: int) -> None:
+        """Start to store `blocks` in `file`. A failed write leaves no earlier ones."""
+        encoding = encode_value(tuple[HeldBlock, ...], blocks)
+        content = compute_hash(BLOCKS_LABEL, encoding) + encoding if blocks else None
+        self._save_train_file(file, content, now_ms)
+
+    def _save_train_file(self, file: Path, content: bytes | None, now_ms: int) -> None:
+        if (file, content) not in self._train_files.items():
+            self._train_files[file] = content
+            self._start_write(now_ms)
 
     def retry_writes(self, now_ms: int) -> None:
         """Repeat the writes that have failed, if that is due."""
         if (
-            self._files
+            self._last_warnings
             and now_ms >= self._retry_at_ms
             and self._last_write
             and self._last_write.done()
@@ -130,22 +161,39 @@ class LinkWriter:
         self._retry_at_ms = now_ms + RETRY_INTERVAL_MS
 
     def _write_files(self) -> None:
+        errors: dict[str, OSError] = {}
+        for file, content in self._train_files.copy().items():
+            if (file, content) not in self._written_train_files.items():
+                self._written_train_files.pop(file, None)
+                try:
+                    _write_train_file(file, content)
+                    self._written_train_files[file] = content
+                except OSError as error:
+                    errors[FAILURE_WARNINGS[file.suffix]] = error
         while self._files:
             file, content, epoch = self._files[0]
             try:
-                if content is None:
-                    file.unlink(missing_ok=True)
-                else:
-                    _create_directory(file.parent)
-                    _replace_file(file, content)
+                _create_directory(file.parent)
+                _replace_file(file, content)
             except OSError as error:
-                warning = FAILURE_WARNINGS[self._files[-1][0].suffix]
-                if warning != self._last_warning:
-                    logging.getLogger("vumara").warning("%s: %s", warning, error)
-                self._last_warning = warning
-                return
-            self.stored_epoch, self._last_warning = max(self.stored_epoch, epoch), None
+                errors[FAILURE_WARNINGS[self._files[-1][0].suffix]] = error
+                break
+            self.stored_epoch = max(self.stored_epoch, epoch)
             self._files.popleft()
+        for warning in errors.keys() - self._last_warnings:
+            logging.getLogger("vumara").warning("%s: %s", warning, errors[warning])
+        self._last_warnings = set(errors)
+
+
+def _write_train_file(file: Path, content: bytes | None) -> None:
+    # Outdated blocks must not outlive a failed write. A stop's file is empty, and must.
+    if content != b"":
+        with contextlib.suppress(FileNotFoundError):
+            file.unlink()
+            _sync_directory(file.parent)
+    if content is not None:
+        _create_directory(file.parent)
+        _replace_file(file, content)
 
 
 def _probe_directory(directory: Path) -> None:

@@ -5,6 +5,7 @@ import selectors
 import time
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from pathlib import Path
 from typing import Self
 
 from .area_train import AreaTrain
@@ -14,8 +15,8 @@ from .crossing import NetworkBlock, Planner
 from .device import Clock
 from .errors import ConfigError, EncodingError
 from .layout import compute_distance_m
-from .link_store import find_stop_file, has_stop_file
-from .movement import MAX_PATH_LENGTH, TrainReply
+from .link_store import find_stop_file, has_stop_file, read_blocks_file
+from .movement import MAX_PATH_LENGTH, HeldBlock, TrainReply
 from .network import Area, Network, NetworkSegment
 from .train import collect_marks
 
@@ -25,7 +26,9 @@ EPOCH_CHECK_DURATION_MS = 3_000
 
 
 class _AreaClient(Client):
+    _stop_file: Path | None = None
     _has_saved_stop = False
+    _saved_blocks: tuple[HeldBlock, ...] = ()
 
     def add_area_train(self, train: int, area: Area) -> AreaTrain | None:
         """Start the train with the index `train`, unless the client has no keys for it."""
@@ -36,19 +39,31 @@ class _AreaClient(Client):
             else None
         )
 
-    def load_stop(self, train: AreaTrain) -> bool:
+    def load_stop(self, train: int) -> bool:
         """Return whether the area was stopping `train` when an earlier process ended."""
-        file = find_stop_file(self.cluster, train.keys.device)
-        self._has_saved_stop = file is not None and has_stop_file(file)
+        self._stop_file = find_stop_file(self.cluster, self.cluster.compute_device(1, train))
+        self._has_saved_stop = self._stop_file is not None and has_stop_file(self._stop_file)
         return self._has_saved_stop
 
-    def save_stop(self, train: AreaTrain, is_stopping: bool | None) -> None:
-        """Store whether the area is stopping `train`, unless that is unknown."""
+    def load_blocks(self) -> tuple[HeldBlock, ...]:
+        """Return the last known state of the blocks of the train of `load_stop`."""
+        if self._stop_file:
+            self._saved_blocks = read_blocks_file(self._stop_file.with_suffix(".blocks"))
+        return self._saved_blocks
+
+    def save_stop(self, is_stopping: bool | None) -> None:
+        """Store whether the area is stopping that train, unless that is unknown."""
         if is_stopping in (None, self._has_saved_stop):
             self._link_writer.retry_writes(self._clock())
-        elif file := find_stop_file(self.cluster, train.keys.device):
+        elif self._stop_file:
             self._has_saved_stop = not self._has_saved_stop
-            self._link_writer.save_stop(file, self._has_saved_stop, self._clock())
+            self._link_writer.save_stop(self._stop_file, self._has_saved_stop, self._clock())
+
+    def save_blocks(self, blocks: tuple[HeldBlock, ...]) -> None:
+        """Store the last known state of that train's `blocks`."""
+        if self._stop_file and blocks != self._saved_blocks:
+            file, self._saved_blocks = self._stop_file.with_suffix(".blocks"), blocks
+            self._link_writer.save_blocks(file, blocks, self._clock())
 
 
 class NetworkTrain:
@@ -84,9 +99,12 @@ class NetworkTrain:
                 raise ConfigError(f"keys has no entry for train {train} in any area")
             self._resources = stack.pop_all()
         self._planner = Planner(self._trains)
-        for area, each in self._trains.items():
-            if self._clients[area].load_stop(each):
+        for area, client in enumerate(self._clients):
+            # A stop also applies if the key file has lost the area's section.
+            if client.load_stop(train):
                 self._planner.restore_stop(area)
+            if area in self._trains:
+                self._planner.restore_blocks(area, client.load_blocks())
         self._connected_areas = set(self._trains)
         self._has_requested = False
         # By area, when it was last needed.
@@ -143,7 +161,7 @@ class NetworkTrain:
     ) -> tuple[NetworkBlock, ...]:
         """Return the blocks on which the train may move now, as `Train.get_permitted_path` does.
 
-        It lacks the blocks behind the front of which a dead area has given no state.
+        A block behind the front in a dead area has its last known state.
         """
         return self._planner.get_permitted_path(occupied_segments, self._clock())
 
@@ -157,7 +175,8 @@ class NetworkTrain:
         links = {(area, segment // 2) for area, segment in occupied_segments}
         blocks = [
             (
-                self.network.areas[each.area].topology.get_length_m(each.block.segment),
+                self.network.areas[each.area].topology,
+                each.block.segment,
                 (each.area, each.block.segment // 2) in links,
             )
             for each in self.get_permitted_path(occupied_segments)
@@ -183,9 +202,17 @@ class NetworkTrain:
             self._clients[area].disconnect()
         self._connected_areas = needed_areas
         clients = [self._clients[area] for area in needed_areas]
+        reply_count = self._count_replies()
         poll_clients(clients, self._selector, self._clock, timeout_s)
-        for area, train in self._trains.items():
-            self._clients[area].save_stop(train, self._planner.find_stop_to_store(area))
+        # A fenced process gets no reply, and so overwrites no blocks that its successor stores.
+        is_answered = self._count_replies() > reply_count
+        for area in self._trains:
+            self._clients[area].save_stop(self._planner.find_stop_to_store(area))
+            if is_answered:
+                self._clients[area].save_blocks(self._planner.list_blocks_to_store(area))
+
+    def _count_replies(self) -> int:
+        return sum(train.reply_count for train in self._trains.values())
 
     def wait_until(
         self, condition: Callable[[], bool], timeout_s: float = DEFAULT_TIMEOUT_S

@@ -130,6 +130,10 @@ class BaseTrain(Device):
         self._occupations, self._is_request_sent = OccupationVotes(), True
         return ACCEPTS_UNCONFIRMED, self._heights.find_oldest_height(now_ms)
 
+    def _is_answer_useful(self, superseded: PendingInput, now_ms: int) -> bool:
+        """A superseded answer may show a stop, for as long as an earlier permission lasts."""
+        return now_ms < superseded.first_sent_ms + self.cluster.permission_lifetime_ms
+
     def _limit_lifetime(self, lifetime_ms: int) -> None:
         self.permission.limit_lifetime(lifetime_ms)
         self._lease = self._lease.limit_lifetime(lifetime_ms)
@@ -148,10 +152,12 @@ class BaseTrain(Device):
             self._convert_executed_registration(reply)
             if not self.permission.apply_description(reply):
                 self._limit_lifetime(0)
+            if self._is_deferred and self.request:
+                self.permission.retain_blocks(self.request.path)
             return
         if isinstance(reply.outcome, Accepted) or self._answer_height is not None:
             self._answer_height = answer.height
-        self.permission.apply_reply(reply, self._lease, self._clock())
+        self.permission.apply_reply(reply, self._lease)
         self._apply_occupations()
 
 
@@ -174,9 +180,9 @@ class Train(BaseTrain):
     def get_permitted_path(self, occupied_segments: Collection[int]) -> tuple[HeldBlock, ...]:
         """Return the blocks on which the train may move now, rear first. Empty means brake.
 
-        `occupied_segments` are those that the train stands on, in either direction. The caller must
-        obey each block's `speed_limit_kmh` and `is_on_sight`, and call this again in every control
-        cycle, because the permission lapses.
+        `occupied_segments` are those that the train stands on, in either direction. The direction
+        of travel is that of the newest request. The caller must obey each block's `speed_limit_kmh`
+        and `is_on_sight`, and call this again in every control cycle, since it lapses.
         """
         return self.permission.get_path(occupied_segments, self._clock())
 
@@ -195,7 +201,7 @@ class Train(BaseTrain):
             )
         links = {segment // 2 for segment in occupied_segments}
         blocks = [
-            (topology.get_length_m(block.segment), block.segment // 2 in links)
+            (topology, block.segment, block.segment // 2 in links)
             for block in self.get_permitted_path(occupied_segments)
         ]
         return compute_distance_m(blocks, front_offset_m)

@@ -119,7 +119,7 @@ impl Devices {
         let (train, path) = self.train.as_ref().unwrap();
         (self
             .client
-            .get_permitted_blocks(read_monotonic_us(), *train, |it| it == path[0]))
+            .get_permitted_blocks(read_monotonic_us(), *train, &path[..1]))
         .len()
     }
 

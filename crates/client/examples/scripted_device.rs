@@ -148,7 +148,7 @@ impl Script {
                 return format!("{:?}", encoding.unwrap_or_default());
             }
             ("list_permitted", &[link], DeviceHandle::Train(train)) => {
-                let blocks = client.get_permitted_blocks(now, train, |it| it.0 / 2 == link as u32);
+                let blocks = client.get_permitted_blocks(now, train, &[SegmentId(2 * link as u32)]);
                 return format!("{:?}", borsh::to_vec(blocks).unwrap());
             }
             ("send_command", command, DeviceHandle::Dispatcher(dispatcher)) => {

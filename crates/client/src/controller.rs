@@ -79,10 +79,10 @@ impl Controller {
             self.discard_session_state();
             return self.last_ticket.advance();
         }
-        // The movement may be for a retired block's command, which delays no proof of this block.
-        let is_foreign_movement = is_moving && self.begun_serial.is_none();
+        // A switch may unlock at any time. The movement may be for the command of a retired block or of
+        // another epoch, which delays no proof here.
         let mask_position = |detection: &SwitchDetection| match detection {
-            SwitchDetection::Position(_) if is_foreign_movement => SwitchDetection::Undetected,
+            SwitchDetection::Position(_) if is_moving => SwitchDetection::Undetected,
             _ => *detection,
         };
         let report = SwitchReport {

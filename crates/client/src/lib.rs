@@ -21,6 +21,7 @@ mod link_store;
 mod monitor;
 mod network;
 mod permission;
+mod position;
 mod rate_limit;
 mod resends;
 mod sensor;

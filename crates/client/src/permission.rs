@@ -3,7 +3,7 @@
 use vumara_authority::{
     Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, Outcome, Request, SegmentId, TrainReply,
 };
-use vumara_crossing::AreaPermission;
+use vumara_crossing::{AreaPermission, find_permitted_range, is_same_link};
 
 use crate::Micros;
 
@@ -29,11 +29,12 @@ impl Validity {
 }
 
 /// A block that the newest reply leaves unconfirmed, and the terms on which an earlier one permitted it.
+/// If none did, its validity has lapsed.
 #[derive(Clone, Copy)]
 struct UnconfirmedBlock {
     segment: SegmentId,
     validity: Validity,
-    /// The last block before it that the train could not enter. The earlier reply permitted this
+    /// The last block up to it that the train could not enter. The earlier reply permitted this
     /// block only to a train that has reached that one.
     barrier: Option<SegmentId>,
 }
@@ -43,9 +44,15 @@ struct UnconfirmedBlock {
 pub(crate) struct Permission {
     /// The certified reply to the newest request that has one.
     pub(crate) reply: Option<TrainReply>,
-    /// The part of that reply's authority that every later request has retained, rear first. Here
-    /// `is_on_sight` says how a train moves in the block, and admits it to none.
+    /// That of the newest request. It states the train's direction.
+    pub(crate) path: Vec<SegmentId>,
+    /// The part of that reply's authority that its request and every later one have retained, in the
+    /// reply's order and direction, for which alone the limits hold. Here `is_on_sight` says how a
+    /// train moves in the block, and admits it to none.
     relied_blocks: Vec<HeldBlock>,
+    /// The last known state of each held block, also from an open or from an earlier process. Only a
+    /// block behind the front is permitted on it.
+    pub(crate) known_blocks: Vec<HeldBlock>,
     /// Those of `relied_blocks` that keep their earlier detection, flag and validity.
     unconfirmed_blocks: Vec<UnconfirmedBlock>,
     /// Those that the train may enter on sight, whatever their detection.
@@ -60,11 +67,6 @@ pub(crate) struct Permission {
     request_lifetime_us: Micros,
     /// What the newest request of a network client's application allows the requests that follow from it.
     network_validity: Validity,
-}
-
-/// Segments 2k and 2k + 1 are each other's reverse.
-fn is_same_link(first: SegmentId, second: SegmentId) -> bool {
-    first.0 | 1 == second.0 | 1
 }
 
 /// Returns `held` with `is_on_sight` also if it has a permit's ceiling. A speed limit looks the same,
@@ -86,6 +88,11 @@ fn has_stop(reply: &TrainReply) -> bool {
     reply.is_removed || reply.stop_order.is_some()
 }
 
+/// Returns whether the sensor of the block at `index` has a clear report that is too old for the request.
+fn is_unconfirmed_clear(reply: &TrainReply, index: usize) -> bool {
+    reply.is_unconfirmed(index) && reply.authority[index].detection != Detection::Occupied
+}
+
 fn iter_admitted_segments(reply: &TrainReply) -> impl Iterator<Item = SegmentId> {
     (reply.authority.iter().filter(|held| held.is_on_sight)).map(|held| held.segment)
 }
@@ -98,21 +105,101 @@ fn find_block(blocks: &[HeldBlock], segment: SegmentId) -> Option<&HeldBlock> {
     find_index(blocks, segment).map(|index| &blocks[index])
 }
 
+/// Returns the state of a block that a reply shows as `held`, and leaves unconfirmed. If it is
+/// `Occupied`, its only stop is a proof that is older than the request (rule 33).
+fn keep_block(previous: &HeldBlock, held: HeldBlock) -> HeldBlock {
+    if held.detection == Detection::Occupied {
+        let is_stopped = false;
+        return derive_on_sight(HeldBlock { is_stopped, ..held }, Some(previous));
+    }
+    let ceiling_kmh = previous.speed_limit_kmh.filter(|_| previous.is_on_sight);
+    HeldBlock {
+        detection: previous.detection,
+        is_on_sight: previous.is_on_sight || held.is_on_sight,
+        speed_limit_kmh: find_lower_limit(ceiling_kmh, held.speed_limit_kmh),
+        ..held
+    }
+}
+
+/// Returns `previous` with the restrictions of `held`, which is a later state of its block.
+fn restrict_block(previous: &HeldBlock, held: HeldBlock) -> HeldBlock {
+    HeldBlock {
+        segment: previous.segment,
+        detection: match held.detection {
+            Detection::Clear => previous.detection,
+            detection => detection,
+        },
+        speed_limit_kmh: find_lower_limit(previous.speed_limit_kmh, held.speed_limit_kmh),
+        is_stopped: previous.is_stopped || held.is_stopped,
+        is_on_sight: previous.is_on_sight || held.is_on_sight,
+    }
+}
+
+/// Returns the state of the block at `index` in the reply to a request, given its `previous` one.
+fn update_block(reply: &TrainReply, index: usize, previous: Option<&HeldBlock>) -> HeldBlock {
+    match previous {
+        Some(previous) if reply.is_unconfirmed(index) => {
+            keep_block(previous, reply.authority[index])
+        }
+        _ => derive_on_sight(reply.authority[index], previous),
+    }
+}
+
+/// Returns the state of a block that the reply to an open shows as `held`.
+///
+/// It shows no block as clear, so a block stays as clear as the last request's reply showed it:
+/// the train could have relied on that just as long without the open. A hidden `Clear` also hides a
+/// permit, so an `Unknown` block stays on sight. It proves no switch report fresh, so a stopped block
+/// stays stopped.
+fn describe_block(held: HeldBlock, previous: Option<&HeldBlock>) -> HeldBlock {
+    let is_unknown = held.detection == Detection::Unknown;
+    let described = previous.map_or(held, |previous| HeldBlock {
+        detection: match previous.detection {
+            Detection::Clear if is_unknown => Detection::Clear,
+            _ => held.detection,
+        },
+        is_stopped: held.is_stopped || previous.is_stopped,
+        is_on_sight: held.is_on_sight || (previous.is_on_sight && is_unknown),
+        ..held
+    });
+    derive_on_sight(described, previous)
+}
+
 impl Permission {
     /// Stops relying on every block that `request` does not retain. Call it before sending.
-    ///
-    /// The retained blocks are adjacent, even if the path is disconnected.
     pub(crate) fn restrict_to_request(&mut self, request: &Request) {
-        let path = request.get_path();
-        let blocks = &mut self.relied_blocks;
-        if (blocks.iter()).any(|held| path.first() == Some(&SegmentId(held.segment.0 ^ 1))) {
-            blocks.reverse();
-            blocks.iter_mut().for_each(|held| held.segment.0 ^= 1);
+        request.get_path().clone_into(&mut self.path);
+        self.restrict_to_path();
+    }
+
+    /// The retained blocks are adjacent, even if the path is disconnected.
+    pub(crate) fn restrict_to_path(&mut self) {
+        let (path, blocks) = (&self.path, &mut self.relied_blocks);
+        (self.known_blocks).retain(|held| path.iter().any(|&it| is_same_link(it, held.segment)));
+        let Some(rear_index) = path.first().and_then(|&it| find_index(blocks, it)) else {
+            return blocks.clear();
+        };
+        let is_reversed = blocks[rear_index].segment != path[0];
+        let is_retained = |(held, segment): &(&HeldBlock, &SegmentId)| {
+            held.segment.0 ^ u32::from(is_reversed) == segment.0
+        };
+        if is_reversed {
+            blocks.truncate(rear_index + 1);
+            let count = (blocks.iter().rev().zip(path).take_while(is_retained)).count();
+            blocks.drain(..blocks.len() - count);
+        } else {
+            blocks.drain(..rear_index);
+            blocks.truncate(blocks.iter().zip(path).take_while(is_retained).count());
         }
-        let from_rear = (blocks.iter()).skip_while(|held| path.first() != Some(&held.segment));
-        let retained =
-            (from_rear.zip(path)).take_while(|(held, segment)| held.segment == **segment);
-        *blocks = retained.map(|(held, _)| *held).collect();
+    }
+
+    /// Forgets everything but the path and the last known restrictions.
+    pub(crate) fn discard_replies(&mut self) {
+        *self = Self {
+            path: std::mem::take(&mut self.path),
+            known_blocks: std::mem::take(&mut self.known_blocks),
+            ..Self::default()
+        };
     }
 
     /// Records that the application's request is first sent at `now`, while `permission_lifetime_ms`
@@ -173,49 +260,48 @@ impl Permission {
         self.has_later_stop || self.reply.as_ref().is_none_or(has_stop)
     }
 
-    /// Returns the blocks that are permitted so far, and that `reply` leaves unconfirmed.
+    /// Returns the blocks that `reply` leaves unconfirmed.
     fn list_unconfirmed_blocks(&self, reply: &TrainReply) -> Vec<UnconfirmedBlock> {
-        let mut blocks = Vec::new();
-        if reply.unconfirmed_mask == 0 || self.is_stopped() {
+        let indexes = (0..reply.authority.len()).filter(|&index| reply.is_unconfirmed(index));
+        let mut blocks = Vec::from_iter(indexes.map(|index| UnconfirmedBlock {
+            segment: reply.authority[index].segment,
+            validity: Validity::default(),
+            barrier: None,
+        }));
+        if blocks.is_empty() || self.is_stopped() {
             return blocks;
         }
         let (mut validity, mut barrier) = (self.validity, None);
-        for held in self
-            .relied_blocks
-            .iter()
-            .take_while(|held| !held.is_stopped)
-        {
+        for held in &self.relied_blocks {
             if let Some(earlier) = self.find_unconfirmed(held.segment) {
                 validity = validity.intersect(earlier.validity);
                 barrier = std::cmp::max_by_key(barrier, earlier.barrier, |segment| {
                     find_index(&self.relied_blocks, (*segment)?)
                 });
             }
-            if !self.is_enterable(held) {
+            if held.is_stopped || !self.is_enterable(held) {
                 barrier = Some(held.segment);
-            } else if let Some(index) = find_index(&reply.authority, held.segment)
-                && reply.is_unconfirmed(index)
-                && !reply.authority[index].is_on_sight
+            }
+            if let Some(block) = blocks.iter_mut().find(|it| it.segment == held.segment)
+                && !held.is_stopped
             {
-                blocks.push(UnconfirmedBlock {
-                    segment: held.segment,
-                    validity,
-                    barrier,
-                });
+                (block.validity, block.barrier) = (validity, barrier);
             }
         }
         blocks
+    }
+
+    /// Returns whether `segment` is unconfirmed, and its earlier permission has lapsed at `now`.
+    fn has_lapsed(&self, now: Micros, segment: SegmentId) -> bool {
+        (self.find_unconfirmed(segment)).is_some_and(|block| now >= block.validity.lapses_at_us)
     }
 
     /// Adopts the certified `reply` to the newest request, or to a repetition of it. An unconfirmed
     /// block stays as it was permitted, and the reply does not renew it.
     pub(crate) fn adopt_reply(&mut self, reply: TrainReply) {
         self.unconfirmed_blocks = self.list_unconfirmed_blocks(&reply);
-        let unconfirmed = &self.unconfirmed_blocks;
         (self.admitted_segments).retain(|&segment| {
-            unconfirmed
-                .iter()
-                .any(|it| is_same_link(it.segment, segment))
+            find_index(&reply.authority, segment).is_some_and(|it| is_unconfirmed_clear(&reply, it))
         });
         self.admitted_segments
             .extend(iter_admitted_segments(&reply));
@@ -226,19 +312,16 @@ impl Permission {
                 lapses_at_us: self.get_request_deadline(),
             };
         }
-        let update_block = |held: &HeldBlock| match find_block(&self.relied_blocks, held.segment) {
-            Some(previous) if self.find_unconfirmed(held.segment).is_some() => {
-                let ceiling_kmh = previous.speed_limit_kmh.filter(|_| previous.is_on_sight);
-                HeldBlock {
-                    detection: previous.detection,
-                    is_on_sight: previous.is_on_sight,
-                    speed_limit_kmh: find_lower_limit(ceiling_kmh, held.speed_limit_kmh),
-                    ..*held
-                }
-            }
-            previous => derive_on_sight(*held, previous),
-        };
-        self.relied_blocks = reply.authority.iter().map(update_block).collect();
+        let blocks = (reply.authority.iter().enumerate()).map(|(index, held)| {
+            update_block(&reply, index, find_block(&self.relied_blocks, held.segment))
+        });
+        self.relied_blocks = blocks.collect();
+        self.known_blocks = Vec::from_iter(self.relied_blocks.iter().map(|&held| HeldBlock {
+            is_stopped: held.is_stopped || self.has_lapsed(self.request_sent_us, held.segment),
+            ..held
+        }));
+        // A refusal lists the earlier path, which may run the other way.
+        self.restrict_to_path();
         self.reply = Some(reply);
     }
 
@@ -246,30 +329,23 @@ impl Permission {
     /// It is later than the adopted reply, but adds, renews and lifts nothing.
     pub(crate) fn restrict_to_reply(&mut self, reply: &TrainReply) {
         self.has_later_stop |= has_stop(reply);
-        let restrict_block = |relied: &HeldBlock| {
-            let index = find_index(&reply.authority, relied.segment)?;
-            let held = reply.authority[index];
-            let is_unchanged = held.detection == Detection::Clear || reply.is_unconfirmed(index);
+        let find_restricted = |previous: &HeldBlock| {
+            let index = find_index(&reply.authority, previous.segment)?;
+            Some(restrict_block(
+                previous,
+                update_block(reply, index, Some(previous)),
+            ))
+        };
+        let (relied, known) = (self.relied_blocks.iter(), self.known_blocks.iter());
+        self.relied_blocks = relied.map_while(find_restricted).collect();
+        self.known_blocks = known.filter_map(find_restricted).collect();
+        for (index, held) in reply.authority.iter().enumerate() {
+            let is_unchanged =
+                held.detection == Detection::Clear || is_unconfirmed_clear(reply, index);
             if !is_unchanged && !held.is_on_sight {
                 (self.admitted_segments).retain(|&it| !is_same_link(it, held.segment));
             }
-            Some(HeldBlock {
-                segment: relied.segment,
-                detection: if is_unchanged {
-                    relied.detection
-                } else {
-                    held.detection
-                },
-                speed_limit_kmh: find_lower_limit(relied.speed_limit_kmh, held.speed_limit_kmh),
-                is_stopped: relied.is_stopped || held.is_stopped,
-                is_on_sight: relied.is_on_sight || derive_on_sight(held, Some(relied)).is_on_sight,
-            })
-        };
-        self.relied_blocks = self
-            .relied_blocks
-            .iter()
-            .map_while(restrict_block)
-            .collect();
+        }
     }
 
     /// Applies the statement of 3 replicas that `segment` has become occupied since the adopted reply.
@@ -283,30 +359,20 @@ impl Permission {
             .is_some()
     }
 
-    /// Adopts the certified `reply` to an open, which adds no block.
-    ///
-    /// It shows no block as clear, so a block stays as clear as the last request's reply showed it:
-    /// the train could have relied on that just as long without the open. A hidden `Clear` also hides a
-    /// permit, so an `Unknown` block stays on sight. It proves no switch report fresh, so a stopped block
-    /// stays stopped.
+    /// Adopts the certified `reply` to an open, which adds no block to `relied_blocks`.
     pub(crate) fn adopt_description(&mut self, reply: TrainReply) {
-        let update_block = |relied: &HeldBlock| {
-            let held = find_block(&reply.authority, relied.segment)?;
-            let detection = match (relied.detection, held.detection) {
-                (Detection::Clear, Detection::Unknown) => Detection::Clear,
-                (_, detection) => detection,
-            };
-            let held = HeldBlock {
-                segment: relied.segment,
-                detection,
-                is_stopped: held.is_stopped || relied.is_stopped,
-                is_on_sight: held.is_on_sight
-                    || (relied.is_on_sight && held.detection == Detection::Unknown),
-                ..*held
-            };
-            Some(derive_on_sight(held, Some(relied)))
+        let update_known =
+            |&held: &HeldBlock| describe_block(held, find_block(&self.known_blocks, held.segment));
+        self.known_blocks = reply.authority.iter().map(update_known).collect();
+        let update_relied = |relied: &HeldBlock| {
+            let held = *find_block(&reply.authority, relied.segment)?;
+            Some(match held.segment == relied.segment {
+                true => describe_block(held, Some(relied)),
+                // A reversal whose answer was lost has executed, so the limit is the other direction's.
+                false => restrict_block(relied, describe_block(held, Some(relied))),
+            })
         };
-        match self.relied_blocks.iter().map(update_block).collect() {
+        match self.relied_blocks.iter().map(update_relied).collect() {
             Some(blocks) => self.relied_blocks = blocks,
             // Another process or a removal has released a block.
             None => self.revoke(),
@@ -319,54 +385,42 @@ impl Permission {
         self.validity.lapses_at_us
     }
 
-    /// Returns whether the train may enter `held`. `is_ahead` tells whether a segment is beyond its front.
-    fn is_passable(
-        &self,
-        now: Micros,
-        held: &HeldBlock,
-        is_ahead: impl Fn(SegmentId) -> bool,
-    ) -> bool {
-        let is_still_permitted = |block: &UnconfirmedBlock| {
-            now < block.validity.lapses_at_us && !block.barrier.is_some_and(is_ahead)
-        };
-        !held.is_stopped
-            && self.is_enterable(held)
-            && (self.find_unconfirmed(held.segment)).is_none_or(is_still_permitted)
-    }
-
-    /// Judges one block, for a path that also runs through other areas.
+    /// Judges one segment of the train's path. `is_ahead` tells whether one is beyond its front.
     pub(crate) fn find_block_permission(
         &self,
         now: Micros,
         segment: SegmentId,
         is_ahead: impl Fn(SegmentId) -> bool,
     ) -> Option<AreaPermission> {
-        let held = *find_block(&self.relied_blocks, segment)?;
-        let is_passable = self.is_passable(now, &held, is_ahead);
-        (now < self.validity.lapses_at_us && !self.is_stopped())
-            .then_some(AreaPermission { held, is_passable })
+        let is_valid = now < self.validity.lapses_at_us
+            && !self.is_stopped()
+            && !self.has_lapsed(now, segment);
+        let barrier = self.find_unconfirmed(segment).and_then(|it| it.barrier);
+        let has_segment = |held: &&HeldBlock| held.segment == segment;
+        let relied = (self.relied_blocks.iter().find(has_segment)).filter(|_| is_valid);
+        let held = *relied.or_else(|| self.known_blocks.iter().find(has_segment))?;
+        Some(AreaPermission {
+            held,
+            is_current: relied.is_some(),
+            is_passable: !held.is_stopped
+                && self.is_enterable(&held)
+                && !barrier.is_some_and(is_ahead),
+        })
     }
 
+    /// Returns the permitted blocks of a train in one cluster, which is on `occupied_segments`.
     pub(crate) fn get_permitted_blocks(
         &self,
         now: Micros,
-        is_occupying: impl Fn(SegmentId) -> bool,
+        occupied_segments: &[SegmentId],
     ) -> &[HeldBlock] {
-        if now >= self.validity.lapses_at_us || self.is_stopped() {
-            return &[];
-        }
-        let is_entered = |held: &HeldBlock| is_occupying(held.segment);
-        let Some(rear_index) = self.relied_blocks.iter().position(is_entered) else {
-            return &[];
+        let blocks = &self.relied_blocks;
+        let find_permission = |index: usize, front_index: usize| {
+            let segment = *self.path.get(index).filter(|_| index < blocks.len())?;
+            let is_ahead = |segment| find_block(&blocks[front_index + 1..], segment).is_some();
+            (self.find_block_permission(now, segment, is_ahead)).filter(|it| it.is_current)
         };
-        let blocks = &self.relied_blocks[rear_index..];
-        let entered_count = blocks.iter().take_while(|held| is_entered(held)).count();
-        let (entered, ahead) = blocks.split_at(entered_count);
-        if entered.iter().any(|held| held.is_stopped) {
-            return &[];
-        }
-        let is_ahead = |segment| find_block(ahead, segment).is_some();
-        let is_passable = |held: &&HeldBlock| self.is_passable(now, held, is_ahead);
-        &blocks[..entered_count + ahead.iter().take_while(is_passable).count()]
+        let occupied_indexes = occupied_segments.iter().map(|&it| find_index(blocks, it));
+        find_permitted_range(occupied_indexes, find_permission).map_or(&[], |it| &blocks[it.1])
     }
 }

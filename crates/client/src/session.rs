@@ -350,18 +350,23 @@ impl<T: Tally> Session<T> {
         self.is_probe_awaited = false;
     }
 
-    /// Makes room for the input with the header `newest`. A report is counted for 3 successors, times
-    /// the largest power of 2 that divides its distance from the oldest. So some outlive any round
-    /// trip, and the number of entries is logarithmic.
+    /// Makes room for the input with the header `newest`. A report or request is counted for 3
+    /// successors, times the largest power of 2 that divides its distance from the oldest. So some
+    /// outlive any round trip, and the number of entries is logarithmic.
     fn discard_superseded_inputs(&mut self, now: Micros, newest: &InputHeader, outbox: &Outbox) {
-        let max_age_us = 1_000 * outbox.parameters.report_max_age_ms;
+        let max_age_us = match newest.kind {
+            InputKind::Report => 1_000 * outbox.parameters.report_max_age_ms,
+            // Its answer may show a stop, for as long as an earlier permission lasts.
+            InputKind::Request => 1_000 * outbox.parameters.permission_lifetime_ms,
+            _ => 0,
+        };
         let oldest_sequence = self.outstanding[0].input.header.sequence;
         let mut successor_count = self.outstanding.len() + 1;
         self.outstanding.retain(|entry| {
             successor_count -= 1;
             let sequence = entry.input.header.sequence;
             successor_count < MIN_COUNTED_INPUTS
-                || ([newest.kind, entry.input.header.kind] == [InputKind::Report; 2]
+                || (newest.kind == entry.input.header.kind
                     && u64::from(newest.sequence - sequence)
                         < (MIN_COUNTED_INPUTS as u64)
                             << (sequence - oldest_sequence).trailing_zeros()

@@ -321,6 +321,8 @@ impl SignedDevice {
                 self.session.publish_answer(now, settled, outbox);
                 self.apply_later_occupations(outbox);
                 if self.deferred_payload.is_some() {
+                    // The reply to an open may have shown blocks that the deferred request omits.
+                    self.permission.restrict_to_path();
                     self.send_deferred(now, outbox);
                 }
                 self.repeat_notified_request(now, outbox);
@@ -354,7 +356,7 @@ impl SignedDevice {
             ..
         } = settled.certificate.answer;
         if matches!(outcome, Outcome::KeysRevoked | Outcome::LayoutMismatch) {
-            self.permission = Permission::default();
+            self.permission.discard_replies();
         } else if self.session.detect_takeover(outcome, session) {
             self.permission.revoke();
         }

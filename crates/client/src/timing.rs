@@ -6,7 +6,7 @@
 //! - **An invalid signature or frame:** The vote is discarded, and the connection is replaced.
 //! - **A replica signs each answer separately:** 500 such roots a second are verified. The rest
 //!   wait for a shared root or a resend.
-//! - **An input is superseded:** The newest 3 are counted, and ever fewer of a sensor's older ones,
+//! - **An input is superseded:** The newest 3 are counted, and ever fewer of the older ones,
 //!   so that some outlive any round trip. A superseded certificate can only shrink a permission.
 //! - **No certified answer for 250 ms:** The client asks for receipts, and resends the input once 3
 //!   replicas have finished with it. A connection whose receipt is late gets no resend and no

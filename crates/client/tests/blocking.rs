@@ -105,6 +105,13 @@ fn devices_work_across_restarts_of_the_cluster_and_of_a_train() {
             .len(),
         2
     );
+    // The front has overrun the authority, in either case into a block that the train does not hold.
+    for path in [&[0, 2, 4][..], &[0, 2]] {
+        let path = path.iter().copied().map(SegmentId).collect();
+        (train.send_request(&Request::Move { path, marks: 0 }, TIMEOUT)).unwrap();
+        assert_ne!(train.get_permitted_blocks(|it| it.0 == 2), []);
+        assert_eq!(train.get_permitted_blocks(|it| [2, 4].contains(&it.0)), []);
+    }
 
     let mut dispatchers = [1, 2].map(|offset| {
         DispatcherClient::connect(&service, derive_keys(BLOCK_COUNT + offset), TIMEOUT).unwrap()

@@ -257,7 +257,7 @@ fn a_train_keeps_its_permission_and_its_request_across_a_rotation() {
     description.outcome = vumara_authority::Outcome::Described;
     description.authority[1].detection = vumara_authority::Detection::Unknown;
     mock.answer_last_input(&description);
-    let blocks = (mock.client).get_permitted_blocks(mock.now, train, |segment| segment.0 == 0);
+    let blocks = (mock.client).get_permitted_blocks(mock.now, train, &create_path(&[0]));
     assert_eq!(blocks.len(), 2);
     let request = mock.get_last_input();
     assert_eq!(request.header.generation, 1);

@@ -196,12 +196,15 @@ fn command_is_named_only_with_later_detections_and_without_a_movement() {
     assert_eq!(fixture.notify(&CORRECT), []);
     for (detections, is_moving, executed_serial) in [
         (NORMAL, true, None),
-        (UNDETECTED, true, None),
         (UNDETECTED, false, serial),
         (REVERSE, false, serial),
     ] {
         let (_, report) = decode_report(&fixture.send_report(&detections, is_moving));
-        assert_eq!(report.detections, detections);
+        let expected = if is_moving { UNDETECTED } else { detections };
+        assert_eq!(
+            report.detections, expected,
+            "a moving switch may unlock at any time"
+        );
         assert_eq!(report.executed_serial, executed_serial);
     }
 }

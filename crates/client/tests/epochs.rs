@@ -148,7 +148,7 @@ fn adoption_ends_the_permission_and_repeats_the_unanswered_request() {
     let count_permitted = |mock: &MockCluster| {
         (mock
             .client
-            .get_permitted_blocks(mock.now, train, |it| it.0 == 0))
+            .get_permitted_blocks(mock.now, train, &create_path(&[0])))
         .len()
     };
     let old_answer = mock.request_path(train, &[0, 2, 4]);

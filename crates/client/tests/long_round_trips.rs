@@ -1,12 +1,13 @@
-//! A lone sensor whose acknowledgements take several report intervals.
+//! A lone device whose answers take several intervals between its inputs.
 
 mod support;
 
 use std::collections::VecDeque;
 
 use support::*;
-use vumara_authority::SensorState;
+use vumara_authority::{Encoding, RestrictionId, SensorState, TrainReply};
 use vumara_client::{Event, Micros};
+use vumara_protocol::Answer;
 
 /// Reports every 100 ms for 20 s. An eighth of the default `report_max_age_ms` is 1,000 ms.
 fn assert_report_is_acknowledged(round_trip_us: Micros) {
@@ -36,5 +37,36 @@ fn sensor_is_acknowledged_within_an_eighth_of_the_age_limit() {
 fn sensor_is_acknowledged_beyond_an_eighth_of_the_age_limit() {
     for round_trip_ms in [1_200, 2_500, 6_000] {
         assert_report_is_acknowledged(round_trip_ms * MS);
+    }
+}
+
+#[test]
+fn stop_reaches_a_train_that_requests_faster_than_it_is_answered() {
+    for (period_us, round_trip_us) in [(250 * MS, 1_000 * MS), (2_000 * MS, 10_000 * MS)] {
+        let mut mock = MockCluster::new();
+        let train = mock.add_train(0);
+        let grant = mock.request_path(train, &[0, 2]);
+        mock.send_answer(&[4, 5, 6], &grant);
+        let is_permitted = |mock: &MockCluster| {
+            !(mock
+                .client
+                .get_permitted_blocks(mock.now, train, &create_path(&[0])))
+            .is_empty()
+        };
+        let stop = TrainReply {
+            stop_order: Some(RestrictionId(1)),
+            ..create_grant(&[0, 2])
+        };
+        let first_answer = Answer {
+            decision: stop.encode(),
+            ..mock.request_path(train, &[0, 2])
+        };
+        for _ in 0..round_trip_us / period_us {
+            mock.run_for(period_us);
+            mock.request_path(train, &[0, 2]);
+        }
+        assert!(is_permitted(&mock));
+        mock.send_answer(&[4, 5, 6], &first_answer);
+        assert!(!is_permitted(&mock), "round_trip_us={round_trip_us}");
     }
 }

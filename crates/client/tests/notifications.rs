@@ -78,10 +78,9 @@ fn start_sensor(state: SensorState) -> (MockCluster, SensorHandle) {
 }
 
 fn count_permitted(mock: &MockCluster, train: TrainHandle) -> usize {
-    let is_occupying = |segment| segment == SegmentId(0);
     (mock
         .client
-        .get_permitted_blocks(mock.now, train, is_occupying))
+        .get_permitted_blocks(mock.now, train, &[SegmentId(0)]))
     .len()
 }
 
@@ -108,8 +107,7 @@ fn occupation_from_3_replicas_shrinks_the_permission_without_a_request() {
         mock.take_events(),
         [Event::BlockOccupied { train, segment }]
     );
-    let is_occupying = |segment: SegmentId| segment.0 <= 2;
-    let permitted = (mock.client).get_permitted_blocks(mock.now, train, is_occupying);
+    let permitted = (mock.client).get_permitted_blocks(mock.now, train, &create_path(&[0, 2]));
     assert_eq!(permitted.len(), 3);
     assert_eq!(take_inputs(&mut mock), []);
 }

@@ -220,7 +220,8 @@ fn layout_mismatch_ends_the_permission() {
         SessionStatus::LayoutMismatch
     );
     assert_eq!(
-        mock.client.get_permitted_blocks(mock.now, train, |_| true),
+        mock.client
+            .get_permitted_blocks(mock.now, train, &create_path(&[0])),
         []
     );
 }

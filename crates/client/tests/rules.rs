@@ -12,7 +12,7 @@ use vumara_protocol::{Answer, DeviceId};
 fn list_permitted_segments(mock: &MockCluster, train: TrainHandle, occupied: &[u32]) -> Vec<u32> {
     let blocks = mock
         .client
-        .get_permitted_blocks(mock.now, train, |segment| occupied.contains(&segment.0));
+        .get_permitted_blocks(mock.now, train, &create_path(occupied));
     blocks.iter().map(|held| held.segment.0).collect()
 }
 
@@ -47,12 +47,14 @@ fn train_releases_blocks_before_sending_and_ignores_a_superseded_grant() {
     mock.send_answer(&[0, 1, 2], &newest);
     assert_eq!(list_permitted_segments(&mock, train, &[0]), [0, 2, 4]);
 
-    mock.request_path(train, &[3, 1]);
+    let reversal = mock.request_path(train, &[3, 1]);
     assert_eq!(
         list_permitted_segments(&mock, train, &[3]),
-        [3, 1],
-        "a reversal retains its blocks"
+        [0; 0],
+        "the limits are those of the other direction"
     );
+    mock.send_answer(&[0, 1, 2], &reversal);
+    assert_eq!(list_permitted_segments(&mock, train, &[3]), [3, 1]);
 }
 
 #[test]
@@ -184,7 +186,7 @@ fn train_stays_on_sight_in_a_permitted_block_that_becomes_occupied() {
             mock.answer_last_input(&reply);
         }
         assert_eq!(list_permitted_segments(&mock, train, &[0]), [0]);
-        let blocks = (mock.client).get_permitted_blocks(mock.now, train, |it| it.0 <= 2);
+        let blocks = (mock.client).get_permitted_blocks(mock.now, train, &create_path(&[0, 2]));
         let flags = Vec::from_iter(blocks.iter().map(|held| held.is_on_sight));
         assert_eq!(flags, [false, expected, false], "states={states:?}");
     }
@@ -197,7 +199,7 @@ fn open_that_hides_an_old_clear_does_not_end_on_sight_movement() {
         let mut mock = MockCluster::new();
         let train = mock.add_train(0);
         let is_on_sight = |mock: &MockCluster| {
-            (mock.client).get_permitted_blocks(mock.now, train, |it| it.0 == 2)[0].is_on_sight
+            (mock.client).get_permitted_blocks(mock.now, train, &create_path(&[2]))[0].is_on_sight
         };
         let mut reply = create_grant(&[0, 2]);
         (reply.authority[1].detection, reply.authority[1].is_on_sight) = (Unknown, true);
@@ -320,8 +322,13 @@ fn permitted_distance_runs_from_the_front_to_the_first_block_that_is_not_permitt
     reply.authority[3].is_stopped = true;
     mock.answer_last_input(&reply);
     let get_distance_m = |now, occupied: &[u32], offset_m| {
-        let is_occupying = |it: vumara_authority::SegmentId| occupied.contains(&it.0);
-        (mock.client).get_permitted_distance_m(now, train, &layout, is_occupying, offset_m)
+        (mock.client).get_permitted_distance_m(
+            now,
+            train,
+            &layout,
+            &create_path(occupied),
+            offset_m,
+        )
     };
     for (occupied, offset_m, expected_m) in [
         (&[0][..], 10.0, 3.0 * length_m - 10.0),
@@ -338,6 +345,15 @@ fn permitted_distance_runs_from_the_front_to_the_first_block_that_is_not_permitt
             "occupied={occupied:?}"
         );
     }
+    let (earlier_layout, occupied) = (
+        vumara_authority::Layout::straight_line(1),
+        create_path(&[0, 2]),
+    );
+    assert_eq!(
+        (mock.client).get_permitted_distance_m(mock.now, train, &earlier_layout, &occupied, 10.0),
+        0.0,
+        "the layout lacks the front's block"
+    );
     let lapsed_us = mock.client.get_permission_deadline(train);
     assert_eq!(get_distance_m(lapsed_us, &[0], 0.0), 0.0);
 }

@@ -11,18 +11,18 @@ const PATH: [u32; 4] = [0, 2, 4, 6];
 const LIFETIME_US: Micros = 20_000 * MS;
 
 /// Returns a grant of [`PATH`] with one letter per block: clear, occupied, unknown, unconfirmed
-/// (`?`), stopped, or occupied with a passage.
+/// (`?`), stopped, occupied with a passage, or occupied with a proof that is too old (`!`).
 fn create_reply(letters: &str) -> TrainReply {
     let mut reply = create_grant(&PATH[..letters.len()]);
     for (index, (held, letter)) in reply.authority.iter_mut().zip(letters.chars()).enumerate() {
         held.detection = match letter {
-            'o' | 'p' => Detection::Occupied,
+            'o' | 'p' | '!' => Detection::Occupied,
             'u' | '?' => Detection::Unknown,
             _ => Detection::Clear,
         };
-        (held.is_stopped, held.is_on_sight) = (letter == 's', letter == 'p');
+        (held.is_stopped, held.is_on_sight) = ("s!".contains(letter), letter == 'p');
         held.speed_limit_kmh = (letter == 'p').then_some(20);
-        reply.unconfirmed_mask |= u64::from(letter == '?') << index;
+        reply.unconfirmed_mask |= u64::from("?!".contains(letter)) << index;
     }
     reply
 }
@@ -62,9 +62,8 @@ impl Train {
 
     /// Returns the permitted blocks `delay_us` from now, for a train on the first `entered_count`.
     fn list_permitted(&self, delay_us: Micros, entered_count: usize) -> &[HeldBlock] {
-        (self.mock.client).get_permitted_blocks(self.mock.now + delay_us, self.handle, |segment| {
-            PATH[..entered_count].contains(&segment.0)
-        })
+        let occupied = create_path(&PATH[..entered_count]);
+        (self.mock.client).get_permitted_blocks(self.mock.now + delay_us, self.handle, &occupied)
     }
 }
 
@@ -83,6 +82,14 @@ fn unconfirmed_block_is_permitted_only_if_it_was_before() {
         (&["oocc", "oc??"], 1, 2),
         (&["oocc", "oc??", "occ?"], 1, 3),
         (&["oocc", "oo??"], 2, 4),
+        (&["occc", "o?cc"], 2, 4),
+        (&["occc", "o!cc"], 2, 4),
+        (&["occc", "o!cc"], 1, 1),
+        (&["o?cc"], 2, 0),
+        (&["o!cc"], 2, 0),
+        (&["oscc", "o!cc"], 2, 0),
+        (&["occc", "o?cc", "o?cc", "o?cc", "o?cc"], 2, 0),
+        (&["occc", "o!cc", "o!cc", "o!cc", "o!cc"], 2, 0),
     ] {
         let train = Train::start(replies);
         let count = train.list_permitted(0, entered_count).len();

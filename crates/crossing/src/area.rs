@@ -47,12 +47,13 @@ pub(crate) struct AreaState {
     is_recalled: bool,
     is_removed: bool,
     has_stop_order: bool,
-    /// Whether a stop applied to an earlier process, and the area has not answered since.
+    /// Whether a stop applied to an earlier process, or before a release, and the area has not
+    /// answered since.
     pub(crate) has_restored_stop: bool,
 }
 
 /// Segments 2k and 2k + 1 are each other's reverse.
-fn is_same_link(first: SegmentId, second: SegmentId) -> bool {
+pub fn is_same_link(first: SegmentId, second: SegmentId) -> bool {
     first.0 | 1 == second.0 | 1
 }
 
@@ -118,6 +119,7 @@ impl AreaState {
     }
 
     pub(crate) fn record_request(&mut self, now_us: u64, request: &Request) {
+        self.has_restored_stop |= self.is_stopping();
         (self.last_request, self.is_request_lost) = (Some(request.clone()), false);
         self.unanswered_since_us.get_or_insert(now_us);
         self.drop_omitted_blocks();
@@ -155,6 +157,11 @@ impl AreaState {
     pub(crate) fn record_stops(&mut self, reply: &TrainReply) {
         self.is_removed |= reply.is_removed;
         self.has_stop_order |= reply.stop_order.is_some();
+        for stopped in reply.authority.iter().filter(|it| it.is_stopped) {
+            for held in &mut self.held_blocks {
+                held.is_stopped |= is_same_link(held.segment, stopped.segment);
+            }
+        }
     }
 
     pub(crate) fn record_reply(&mut self, reply: &TrainReply) {

@@ -6,5 +6,6 @@ mod permission;
 mod planner;
 mod stretch;
 
-pub use permission::{AreaPermission, PermittedBlock};
+pub use area::is_same_link;
+pub use permission::{AreaPermission, PermittedBlock, find_permitted_range};
 pub use planner::{Planner, SILENCE_TIMEOUT_US};

@@ -190,6 +190,11 @@ impl Planner {
         Some(part.or(self.parts.first())?.area)
     }
 
+    /// Returns the application's newest path.
+    pub fn get_path(&self) -> &[NetworkSegment] {
+        &self.path
+    }
+
     /// Iterates over the segments that the train may rely on holding, by area.
     pub fn iter_held_segments(&self) -> impl Iterator<Item = NetworkSegment> {
         (0..)

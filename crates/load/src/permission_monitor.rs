@@ -68,9 +68,11 @@ impl Exchange {
             }
             _ => false,
         };
+        // Rule 33: an earlier permission outlasts this stop.
+        let is_old_proof = held.detection == Detection::Occupied && reply.is_unconfirmed(index);
         if (self.unanswered.iter().flat_map(|it| &it.request)).any(omits) {
             Err("a later request has released it")
-        } else if reply.stop_order.is_some() || held.is_stopped {
+        } else if reply.stop_order.is_some() || (held.is_stopped && !is_old_proof) {
             Err("a stop applies")
         } else if position != Position::Behind && self.accepted_us < Some(earliest_us) {
             Err("its permission lifetime has ended")
@@ -176,9 +178,9 @@ impl PermissionMonitor {
         if replies.any(|reply| reply.is_removed) {
             return Some("it is permitted to move, but an area has removed it".to_owned());
         }
-        // A train whose head has overrun its request is permitted only on blocks behind it.
-        let front_index =
-            (permitted.iter().position(|&it| it == front)).unwrap_or(permitted.len() - 1);
+        let Some(front_index) = permitted.iter().position(|&it| it == front) else {
+            return Some("it is permitted to move, but not on its front's segment".to_owned());
+        };
         permitted.iter().enumerate().find_map(|(index, segment)| {
             let position = match index.cmp(&front_index) {
                 std::cmp::Ordering::Less => Position::Behind,

@@ -94,8 +94,18 @@ impl Railway {
         }
     }
 
-    pub(crate) fn is_occupying(&self, train: u32, segment: SegmentId) -> bool {
-        self.positions[train as usize] == self.get_segment_position(segment)
+    /// Returns the segments of `reply` in the block that `train` is on.
+    pub(crate) fn list_occupied_segments(
+        &self,
+        train: u32,
+        reply: Option<&TrainReply>,
+    ) -> Vec<SegmentId> {
+        let segments = reply
+            .into_iter()
+            .flat_map(|it| &it.authority)
+            .map(|it| it.segment);
+        let position = self.positions[train as usize];
+        Vec::from_iter(segments.filter(|&it| self.get_segment_position(it) == position))
     }
 
     /// Moves `train` onto `segment`. Returns the position that it left and the one that it entered,

@@ -173,9 +173,8 @@ fn seed_with_a_restart_in_a_cut_off_epoch_strands_no_block() {
     assert_eq!(run_seed(9_200_000_019).violations, []);
 }
 
-/// A sensor is asked for 4 observations after 3 notifications. The cause is not traced.
+/// In 0.4.0, a sensor was asked for 4 observations after 3 notifications. The cause is not traced.
 #[test]
-#[should_panic(expected = "check: NotificationLoad")]
 fn seed_with_slow_execution_requests_one_observation_per_notification() {
     assert_eq!(run_seed(5_200_002_780).violations, []);
 }

@@ -142,7 +142,15 @@ fn client_with_older_files_follows_each_chain_and_stores_its_links() {
         client.get_planner().iter_held_segments().count() == 2
     });
     drop(client);
-    assert_eq!(fs::read_dir(links.path()).unwrap().count(), 2);
+    let files = fs::read_dir(links.path())
+        .unwrap()
+        .map(|it| it.unwrap().path());
+    assert_eq!(
+        files
+            .filter(|it| it.extension().unwrap() != "blocks")
+            .count(),
+        2
+    );
 
     network.kill_area(1);
     let client = NetworkTrainClient::connect(&config, keys, TIMEOUT).unwrap();

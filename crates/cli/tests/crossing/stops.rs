@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use vumara_authority::{Command, CommandReply, Restriction, RestrictionId, TrainId};
+use vumara_authority::{
+    BlockId, Command, CommandReply, Outcome, Restriction, RestrictionId, TrainId,
+};
+use vumara_client::{NetworkClientError, NetworkTrainClient};
 use vumara_layout::AreaId;
 
 use crate::network::{RunningNetwork, create_line};
-use crate::support::wait_until;
+use crate::support::{TIMEOUT, wait_until};
 use crate::train::Train;
 
 const STOP: Command = Command::Impose {
@@ -85,4 +88,73 @@ fn guest_stops_a_train_that_approaches_its_area() {
     wait_for_stop(&mut train, 0);
     assert_eq!(network.send_command(1, 0, &LIFT), CommandReply::Applied);
     train.wait_for_permission_end(Some(3));
+}
+
+#[test]
+fn block_under_the_rear_keeps_its_stop_and_limit_through_a_restart_beside_a_dead_area() {
+    let mut network = RunningNetwork::start(&create_line(&[0, 0, 1, 1, 1]), 1);
+    let mut train = Train::register(&network, 0, 2, 1..=5, u64::MAX);
+    let impose = |id, restriction| Command::Impose {
+        id: RestrictionId(id),
+        restriction,
+    };
+    let (blocks, speed_kmh) = (vec![BlockId(1)], 60);
+    network.send_command(
+        0,
+        0,
+        &impose(
+            1,
+            Restriction::StopBlocks {
+                blocks: blocks.clone(),
+            },
+        ),
+    );
+    network.send_command(
+        0,
+        0,
+        &impose(2, Restriction::SpeedLimit { blocks, speed_kmh }),
+    );
+    let wait_for_rear = |train: &mut Train, is_stopped| {
+        wait_until("the train knows the state of its rear's block", || {
+            train.run_cycle();
+            let reply =
+                (train.client.get_reply(AreaId(0))).filter(|it| it.outcome != Outcome::Described);
+            let rear = reply.and_then(|it| it.authority.first());
+            rear.is_some_and(|it| it.is_stopped == is_stopped && it.speed_limit_kmh.is_some())
+        });
+    };
+    wait_for_rear(&mut train, true);
+    network.kill_area(0);
+    train = train.restart_after_exit(&network);
+    train.assert_permission_limit(None, Duration::from_secs(3));
+
+    network.start_area(0);
+    assert_eq!(network.send_command(0, 0, &LIFT), CommandReply::Applied);
+    wait_for_rear(&mut train, false);
+    network.kill_area(0);
+    train = train.restart_after_exit(&network);
+    train.wait_for_permission_end(Some(4));
+    let blocks = (train.client).get_permitted_blocks(|it| train.route[..2].contains(&it));
+    assert_eq!(blocks[0].held.speed_limit_kmh, Some(speed_kmh));
+}
+
+#[test]
+fn stored_stop_applies_without_the_keys_of_its_area() {
+    let network = RunningNetwork::start(&create_line(&[0, 0, 1, 1, 1]), 2);
+    let mut train = Train::register(&network, 0, 1, 0..=4, u64::MAX);
+    train.wait_for_permission_end(Some(4));
+    network.send_command(0, 0, &STOP);
+    wait_for_stop(&mut train, 0);
+    train.set_position(&network, 2..3);
+    drop(train.client);
+    let mut keys = network.read_train_keys(0);
+    keys.remove(&AreaId(0));
+    train.client = NetworkTrainClient::connect(&network.config, keys, TIMEOUT).unwrap();
+    train.assert_permission_limit(None, Duration::from_secs(3));
+    let other_keys = network.read_train_keys(1).remove(&AreaId(0)).unwrap();
+    let error = train.client.replace_keys(AreaId(0), other_keys);
+    assert!(matches!(
+        error,
+        Err(NetworkClientError::DifferentTrains { .. })
+    ));
 }

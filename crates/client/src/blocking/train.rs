@@ -6,6 +6,7 @@ use vumara_authority::{BlockId, HeldBlock, Layout, Request, SegmentId, TrainRepl
 use vumara_change::Link;
 use vumara_protocol::DeviceKeys;
 
+use crate::position::list_occupied_segments;
 use crate::{DeviceHandle, TrainHandle, read_monotonic_us};
 
 use super::{Certified, ClientError, Driver, ServiceConfig, compute_deadline};
@@ -14,6 +15,7 @@ use super::{Certified, ClientError, Driver, ServiceConfig, compute_deadline};
 pub struct TrainClient {
     driver: Driver,
     train: TrainHandle,
+    layout: Layout,
 }
 
 impl TrainClient {
@@ -29,7 +31,11 @@ impl TrainClient {
         driver.wait_for_roster(id, timeout)?;
         let train = driver.client.add_train(driver.group, keys)?;
         driver.open_session(id, DeviceHandle::Train(train), timeout)?;
-        Ok(Self { driver, train })
+        Ok(Self {
+            driver,
+            train,
+            layout: layout.clone(),
+        })
     }
 
     /// Sends `request` and waits for its reply. After a timeout, send the next request as usual.
@@ -51,11 +57,13 @@ impl TrainClient {
     /// 7/16 of `report_max_age_ms` must wait with this, or it cannot prove every report fresh.
     pub fn run_for(&mut self, duration: Duration) -> Result<(), ClientError> {
         let (driver, deadline) = (&mut self.driver, compute_deadline(duration));
-        while read_monotonic_us() < deadline {
+        loop {
             driver.run_once(deadline)?;
             while driver.client.poll_event().is_some() {}
+            if read_monotonic_us() >= deadline {
+                return driver.check_device();
+            }
         }
-        driver.check_device()
     }
 
     /// Returns the last certified reply. After [`Self::connect`] it tells what the train holds.
@@ -87,10 +95,11 @@ impl TrainClient {
     }
 
     /// Returns [`Client::get_permitted_blocks`](crate::Client::get_permitted_blocks) at the current time.
+    /// `is_occupying` tells whether any part of the train is on a segment. It is asked about the newest
+    /// request's path, and about the segments that adjoin the train in the layout of [`Self::connect`].
     pub fn get_permitted_blocks(&self, is_occupying: impl Fn(SegmentId) -> bool) -> &[HeldBlock] {
-        self.driver
-            .client
-            .get_permitted_blocks(read_monotonic_us(), self.train, is_occupying)
+        let occupied = self.list_occupied_segments(&self.layout, is_occupying);
+        (self.driver.client).get_permitted_blocks(read_monotonic_us(), self.train, &occupied)
     }
 
     /// Returns [`Client::get_permitted_distance_m`](crate::Client::get_permitted_distance_m) at the current time.
@@ -100,7 +109,22 @@ impl TrainClient {
         is_occupying: impl Fn(SegmentId) -> bool,
         front_offset_m: f64,
     ) -> f64 {
+        let occupied = self.list_occupied_segments(layout, is_occupying);
         let (now, client) = (read_monotonic_us(), &self.driver.client);
-        client.get_permitted_distance_m(now, self.train, layout, is_occupying, front_offset_m)
+        client.get_permitted_distance_m(now, self.train, layout, &occupied, front_offset_m)
+    }
+
+    fn list_occupied_segments(
+        &self,
+        layout: &Layout,
+        is_occupying: impl Fn(SegmentId) -> bool,
+    ) -> Vec<SegmentId> {
+        let iter_successors = |segment| {
+            let successors = (layout.contains_segment(segment)).then(|| layout.successors(segment));
+            successors.into_iter().flatten()
+        };
+        let path = self.driver.client.get_requested_path(self.train);
+        let reverse_segment = |segment| layout.segment_reverse(segment);
+        list_occupied_segments(path, is_occupying, reverse_segment, iter_successors)
     }
 }

@@ -27,7 +27,8 @@ impl Client {
     /// each change, on [`crate::Event::DetectionRequested`], and otherwise every `report_interval_ms`.
     ///
     /// `is_moving` tells whether any switch of the block has a movement that has not ended, also one of an
-    /// earlier process. A jam ends a movement. The first report without it ends the last taken command.
+    /// earlier process. A jam ends a movement. No switch is reported in a position while it is set, and the
+    /// first report without it ends the last taken command.
     ///
     /// An unchanged report shares the input and the ticket of an unanswered one of the last second. A
     /// report without a session only opens one, after which the client requests another. One that

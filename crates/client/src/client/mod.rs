@@ -10,6 +10,7 @@ use vumara_authority::{
     Command, Encoding, HeldBlock, Layout, Parameters, Request, SegmentId, SensorState, TrainReply,
 };
 use vumara_change::{ClusterCommand, Link, SignedLink};
+use vumara_crossing::is_same_link;
 use vumara_protocol::prefetch::prefetch_item;
 use vumara_protocol::{
     Cluster, DeviceClass, DeviceId, DeviceKeys, InputKind, REPLICA_COUNT, ReplicaMask,
@@ -465,7 +466,8 @@ impl Client {
 
     /// Returns the blocks on which `train` may move at `now`, from the one under its rear forward.
     /// The train must brake if there are none, and must obey each block's speed limit and
-    /// `is_on_sight`. `is_occupying` tells whether any part of the train is on a segment.
+    /// `is_on_sight`. `occupied_segments` are all that any part of the train is on, in either
+    /// direction. The direction of travel is that of the newest request.
     ///
     /// A block that the newest reply leaves unconfirmed is returned as it was last permitted, until
     /// that permission would have lapsed.
@@ -473,11 +475,9 @@ impl Client {
         &self,
         now: Micros,
         train: TrainHandle,
-        is_occupying: impl Fn(SegmentId) -> bool,
+        occupied_segments: &[SegmentId],
     ) -> &[HeldBlock] {
-        self.trains[train.0 as usize]
-            .permission
-            .get_permitted_blocks(now, is_occupying)
+        (self.trains[train.0 as usize].permission).get_permitted_blocks(now, occupied_segments)
     }
 
     /// Returns the metres from the front of `train` to the exit of the last of
@@ -488,18 +488,20 @@ impl Client {
         now: Micros,
         train: TrainHandle,
         layout: &Layout,
-        is_occupying: impl Fn(SegmentId) -> bool,
+        occupied_segments: &[SegmentId],
         front_offset_m: f64,
     ) -> f64 {
-        let blocks = self.get_permitted_blocks(now, train, &is_occupying).iter();
-        let segments = blocks.map(|held| held.segment);
-        let lengths = (segments.take_while(|&it| layout.contains_segment(it))).map(|it| {
-            (
-                is_occupying(it),
-                layout.block_length_m(layout.segment_block(it)),
-            )
+        let blocks = self.get_permitted_blocks(now, train, occupied_segments);
+        let segments = blocks.iter().map(|&HeldBlock { segment, .. }| {
+            let is_occupied = (occupied_segments.iter()).any(|&it| is_same_link(it, segment));
+            (layout, segment, is_occupied)
         });
-        compute_distance_m(lengths, front_offset_m)
+        compute_distance_m(segments, front_offset_m)
+    }
+
+    /// Returns the path of the newest request of `train`.
+    pub(crate) fn get_requested_path(&self, train: TrainHandle) -> &[SegmentId] {
+        &self.trains[train.0 as usize].permission.path
     }
 
     /// Returns when the permission of `train` lapses unless an accepted request renews it.

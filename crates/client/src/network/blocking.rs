@@ -69,9 +69,21 @@ impl NetworkTrainClient {
         let mut client = NetworkClient::new(config.network.clone(), clients);
         let group = client.add_group();
         let train = client.add_train(read_monotonic_us(), group, keys)?;
-        for (&area, &device) in &devices {
-            if link_stores[area.index()].has_stop(client.get_area_client(area), device) {
-                client.restore_stop(train, area);
+        let find_class = |(&area, &device): (&AreaId, &DeviceId)| {
+            (client.get_area_client(area).get_cluster().roster).classify_device(device)
+        };
+        let class = devices.iter().find_map(find_class);
+        for (area, store) in config.network.area_ids().zip(&mut link_stores) {
+            // A stop also applies if the key file has lost the area's section.
+            let area_client = client.get_area_client(area);
+            let listed_device =
+                class.and_then(|it| area_client.get_cluster().roster.get_device_id(it));
+            if let Some(device) = devices.get(&area).copied().or(listed_device) {
+                let blocks = store.load_blocks(area_client, device);
+                if store.has_stop(area_client, device) {
+                    client.restore_stop(train, area);
+                }
+                client.restore_blocks(train, area, blocks);
             }
         }
         let mut connected = Self {
@@ -117,19 +129,9 @@ impl NetworkTrainClient {
 
     fn run_once(&mut self, deadline: Micros) -> Result<(), NetworkClientError> {
         self.transport.run_once(&mut self.client, deadline)?;
-        for area in self.client.get_network().area_ids() {
-            let client = self.client.get_area_client(area);
-            warn_of_missing_keys(client, &mut self.has_warned_of_key[area.index()]);
-            let store = &mut self.link_stores[area.index()];
-            store.save_links(client)?;
-            if let Some(&device) = self.devices.get(&area)
-                && let Some(is_stopping) =
-                    (self.client.get_planner(self.train)).find_stop_to_store(area)
-            {
-                store.save_stop(client, device, is_stopping)?;
-            }
-        }
+        let mut is_answered = false;
         while let Some(event) = self.client.poll_event() {
+            is_answered |= matches!(event.event, Event::Answered { .. });
             if let Event::Answered {
                 certificate,
                 is_superseded: false,
@@ -141,6 +143,23 @@ impl NetworkTrainClient {
                     .map_err(|error| self.client.describe_error(event.area, error))?;
                 let certificate = *certificate;
                 (self.replies).insert(event.area, Certified { reply, certificate });
+            }
+        }
+        for area in self.client.get_network().area_ids() {
+            let client = self.client.get_area_client(area);
+            warn_of_missing_keys(client, &mut self.has_warned_of_key[area.index()]);
+            let store = &mut self.link_stores[area.index()];
+            store.save_links(client)?;
+            let Some(&device) = self.devices.get(&area) else {
+                continue;
+            };
+            if let Some(is_stopping) = self.client.get_planner(self.train).find_stop_to_store(area)
+            {
+                store.save_stop(client, device, is_stopping)?;
+            }
+            if is_answered {
+                let blocks = self.client.list_blocks_to_store(self.train, area);
+                store.save_blocks(client, device, blocks)?;
             }
         }
         Ok(())
@@ -238,10 +257,12 @@ impl NetworkTrainClient {
     /// can change. A train should wait only with this.
     pub fn run_for(&mut self, duration: Duration) -> Result<(), NetworkClientError> {
         let deadline = compute_deadline(duration);
-        while read_monotonic_us() < deadline {
+        loop {
             self.run_once(deadline)?;
+            if read_monotonic_us() >= deadline {
+                return self.check_path_areas();
+            }
         }
-        self.check_path_areas()
     }
 
     /// Returns the last certified reply of `area`.

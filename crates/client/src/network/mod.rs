@@ -11,7 +11,7 @@ mod train;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
-use vumara_authority::{Encoding, TrainReply};
+use vumara_authority::{Detection, Encoding, HeldBlock, TrainReply};
 use vumara_crossing::{PermittedBlock, Planner};
 use vumara_layout::{AreaId, Network, NetworkBlock, NetworkSegment};
 use vumara_protocol::{DeviceClass, DeviceKeys, Outcome, REPLICA_COUNT, ReplicaMask};
@@ -26,6 +26,7 @@ pub use self::request::{NetworkClientError, NetworkRequest};
 use self::train::{AreaSession, NetworkTrain};
 use crate::blocking::check_session;
 use crate::distance::compute_distance_m;
+use crate::position::list_occupied_segments;
 use crate::{
     Client, ClientError, DeviceHandle, Event, GroupId, Micros, SessionStatus, Ticket, TrainHandle,
     UsageError,
@@ -174,14 +175,55 @@ impl NetworkClient {
         self.trains[train.0 as usize].planner.restore_stop(area);
     }
 
+    /// Adopts what an earlier process last knew of the blocks of `train` in `area`, until that area
+    /// answers. Call it after [`Self::add_train`] with [`crate::LinkStore::load_blocks`]. Without it, a
+    /// train that starts with its rear in a dead area has no permission.
+    pub fn restore_blocks(
+        &mut self,
+        train: NetworkTrainHandle,
+        area: AreaId,
+        blocks: Vec<HeldBlock>,
+    ) {
+        if let Some(handle) = self.get_train(train).find_handle(area) {
+            self.get_area_client_mut(area)
+                .restore_blocks(handle, blocks);
+        }
+    }
+
+    /// Returns what a later process must restore of the blocks of `train` in `area`, which is nothing
+    /// while its path lies in that area alone. Pass it to [`crate::LinkStore::save_blocks`] for every area
+    /// after each [`Event::Answered`], which a fenced process no longer gets.
+    pub fn list_blocks_to_store(&self, train: NetworkTrainHandle, area: AreaId) -> Vec<HeldBlock> {
+        let (train, client) = (self.get_train(train), self.get_area_client(area));
+        let path = train.planner.get_path();
+        let may_cross = path.is_empty() || path.iter().any(|it| it.area != area);
+        let handle = train.find_handle(area).filter(|_| may_cross);
+        let blocks = handle.map_or(&[][..], |it| client.get_known_blocks(it));
+        Vec::from_iter(blocks.iter().map(|&held| HeldBlock {
+            detection: Detection::Unknown,
+            ..held
+        }))
+    }
+
     fn list_cluster_ids(&self) -> Vec<[u8; 16]> {
         Vec::from_iter(self.network.areas().iter().map(|area| area.cluster_id))
     }
 
-    /// Calls [`Client::restart_train`] in every area, and discards the plan of `train`.
+    /// Calls [`Client::restart_train`] in every area, and discards the plan of `train`. It keeps what
+    /// a new process would restore.
     pub fn restart_train(&mut self, now: Micros, train: NetworkTrainHandle) {
-        let planner = Planner::new(&self.list_cluster_ids());
+        let mut planner = Planner::new(&self.list_cluster_ids());
+        let mut stored_blocks = Vec::new();
+        for area in self.network.area_ids() {
+            if self.get_planner(train).find_stop_to_store(area) == Some(true) {
+                planner.restore_stop(area);
+            }
+            stored_blocks.push((area, self.list_blocks_to_store(train, area)));
+        }
         self.trains[train.0 as usize].restart(now, planner, &mut self.areas);
+        for (area, blocks) in stored_blocks {
+            self.restore_blocks(train, area, blocks);
+        }
     }
 
     /// Calls [`Client::replace_keys`] in `area`, or gives the train its first keys there.
@@ -221,6 +263,12 @@ impl NetworkClient {
         let roster = &state.client.get_cluster().roster;
         train.sessions[area.index()] = match roster.classify_device(device) {
             None => AreaSession::Unlisted(Box::new(keys)),
+            Some(DeviceClass::Train(index)) if *train.index.get_or_insert(index) != index => {
+                AreaSession::OtherTrain {
+                    train: index,
+                    expected: train.index.unwrap_or(index),
+                }
+            }
             Some(_) => match state.client.add_train(group, keys) {
                 Ok(area_handle) => {
                     state.trains.insert(area_handle, handle);
@@ -255,6 +303,13 @@ impl NetworkClient {
                 area: self.network.area_name(area).to_owned(),
             }),
             AreaSession::Rejected(error) => Err(self.describe_error(area, error.clone())),
+            &AreaSession::OtherTrain { train, expected } => {
+                Err(NetworkClientError::DifferentTrains {
+                    area: self.network.area_name(area).to_owned(),
+                    train,
+                    expected,
+                })
+            }
             AreaSession::Unlisted(_) => Ok(()),
             AreaSession::Added(_, device) => {
                 check_session(*device, self.get_session_status(train, area))
@@ -315,7 +370,13 @@ impl NetworkClient {
         is_occupying: impl Fn(NetworkSegment) -> bool,
     ) -> Vec<PermittedBlock> {
         let train = self.get_train(train);
-        (train.planner).get_permitted_blocks(now, is_occupying, |segment, path_ahead| {
+        let occupied = list_occupied_segments(
+            train.planner.get_path(),
+            is_occupying,
+            |segment| self.network.segment_reverse(segment),
+            |segment| self.network.successors(segment),
+        );
+        (train.planner).get_permitted_blocks(now, &occupied, |segment, path_ahead| {
             let (area, handle) = (segment.area, train.find_handle(segment.area)?);
             let is_ahead = |segment| {
                 let forward = NetworkSegment { area, segment };
@@ -342,12 +403,13 @@ impl NetworkClient {
         front_offset_m: f64,
     ) -> f64 {
         let blocks = self.get_permitted_blocks(now, train, &is_occupying);
-        let lengths = blocks.iter().map(|&PermittedBlock { area, held }| {
-            let layout = self.network.area_layout(area);
-            let length_m = layout.block_length_m(layout.segment_block(held.segment));
-            (is_occupying((area, held.segment).into()), length_m)
+        let segments = blocks.iter().map(|&PermittedBlock { area, held }| {
+            let segment = NetworkSegment::from((area, held.segment));
+            let is_occupied =
+                is_occupying(segment) || is_occupying(self.network.segment_reverse(segment));
+            (&**self.network.area_layout(area), held.segment, is_occupied)
         });
-        compute_distance_m(lengths, front_offset_m)
+        compute_distance_m(segments, front_offset_m)
     }
 
     /// Returns the last reply of `area` that `train` accepted. It is no permission to move.

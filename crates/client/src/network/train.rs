@@ -14,12 +14,19 @@ pub(super) enum AreaSession {
     /// The newest roster that the client has verified lacks the device.
     Unlisted(Box<DeviceKeys>),
     Rejected(UsageError),
+    /// The keys are those of `train`, and another area's those of `expected`.
+    OtherTrain {
+        train: u32,
+        expected: u32,
+    },
     Added(TrainHandle, DeviceId),
 }
 
 pub(super) struct NetworkTrain {
     pub(super) planner: Planner,
     pub(super) group: NetworkGroupId,
+    /// The train's index in every roster, once one has listed it.
+    pub(super) index: Option<u32>,
     /// By [`AreaId`].
     pub(super) sessions: Vec<AreaSession>,
     /// By [`AreaId`]: whether the train counts among the users of its group's connections.
@@ -33,6 +40,7 @@ impl NetworkTrain {
         Self {
             planner: Planner::new(cluster_ids),
             group,
+            index: None,
             sessions: (cluster_ids.iter().map(|_| AreaSession::WithoutKeys)).collect(),
             is_connected: vec![false; cluster_ids.len()],
             has_requested: false,
@@ -84,7 +92,9 @@ impl NetworkTrain {
     pub(super) fn update_connections(&mut self, areas: &mut [AreaClient]) {
         for (area, AreaClient { client, groups, .. }) in (0..).map(AreaId).zip(areas) {
             let is_needed = match self.sessions[area.index()] {
-                AreaSession::WithoutKeys | AreaSession::Rejected(_) => false,
+                AreaSession::WithoutKeys
+                | AreaSession::Rejected(_)
+                | AreaSession::OtherTrain { .. } => false,
                 AreaSession::Unlisted(_) => true,
                 AreaSession::Added(handle, _) => {
                     match client.get_session_status(DeviceHandle::Train(handle)) {

@@ -194,9 +194,13 @@ pub fn create_acknowledgement(input: &Input) -> Acknowledgement {
     }
 }
 
+pub fn create_path(segments: &[u32]) -> Vec<SegmentId> {
+    segments.iter().copied().map(SegmentId).collect()
+}
+
 pub fn create_move(segments: &[u32]) -> Request {
     Request::Move {
-        path: segments.iter().copied().map(SegmentId).collect(),
+        path: create_path(segments),
         marks: u64::MAX,
     }
 }
@@ -226,6 +230,13 @@ impl MockCluster {
     }
 
     pub fn with_roster(roster: DeviceRoster) -> Self {
+        let mut mock = Self::without_group(roster, ClusterId([9; 16]));
+        mock.client.add_group(ReplicaMask::ALL);
+        mock.run_for(0);
+        mock
+    }
+
+    pub fn without_group(roster: DeviceRoster, id: ClusterId) -> Self {
         let public_keys = std::array::from_fn(|index| get_signing_key(index).public_key());
         let verification_count = Arc::new(AtomicUsize::new(0));
         let verifier = CountingVerifier(
@@ -233,7 +244,7 @@ impl MockCluster {
             verification_count.clone(),
         );
         let cluster = Arc::new(Cluster {
-            id: ClusterId([9; 16]),
+            id,
             epoch: EPOCH,
             inheritance: None,
             recovery_keys: Some(get_recovery_keys(0)),
@@ -242,14 +253,13 @@ impl MockCluster {
             genesis: SnapshotImage::new(BatchId::default(), vec![0]).checkpoint,
             verifier: Arc::new(verifier),
         });
-        let mut client = Client::new(
+        let client = Client::new(
             cluster.clone(),
             &Parameters::default(),
             &LAYOUT_DIGEST,
             [1; 32],
         );
-        client.add_group(ReplicaMask::ALL);
-        let mut mock = Self {
+        Self {
             client,
             cluster,
             now: 1000 * MS,
@@ -272,9 +282,7 @@ impl MockCluster {
             statements: Default::default(),
             recovery_requests: Default::default(),
             verification_count,
-        };
-        mock.run_for(0);
-        mock
+        }
     }
 
     pub fn get_verification_count(&self) -> usize {

@@ -121,7 +121,7 @@ fn train_that_has_left_a_dead_area_keeps_running_and_releases_later() {
     }
     world.restart_train(0);
     run_move(&mut world, 0, 1..=3, 1..=5, u64::MAX);
-    assert_eq!(world.list_permitted_segments(0), world.build_path(2..=5));
+    assert_eq!(world.list_permitted_segments(0), world.build_path(1..=5));
     assert_eq!(run_move(&mut world, 0, 3..=4, 3..=5, u64::MAX), 2);
     world.areas[0].dead_until_ms = 0;
     world.run_steps(2);

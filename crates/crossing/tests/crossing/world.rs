@@ -37,6 +37,8 @@ pub struct Session {
     last_request: Option<Request>,
     is_notified: bool,
     pub reply: Option<TrainReply>,
+    /// Those of the last reply to an earlier process.
+    stored_blocks: Vec<HeldBlock>,
     lapses_at_ms: u64,
 }
 
@@ -157,10 +159,12 @@ impl World {
     }
 
     pub fn restart_train(&mut self, train: usize) {
-        self.trains[train] = Train {
-            occupied: self.trains[train].occupied.clone(),
-            ..self.create_train()
-        };
+        let new = self.create_train();
+        let old = std::mem::replace(&mut self.trains[train], new);
+        self.trains[train].occupied = old.occupied;
+        for (session, old) in self.trains[train].sessions.iter_mut().zip(old.sessions) {
+            session.stored_blocks = old.reply.map_or(old.stored_blocks, |it| it.authority);
+        }
     }
 
     /// Returns the path through `boundaries`.
@@ -297,20 +301,22 @@ impl World {
         let train = &self.trains[train];
         let find_permission = |segment: NetworkSegment, _: &[NetworkSegment]| {
             let session = &train.sessions[segment.area.index()];
-            let reply = (session.reply.as_ref()).filter(|_| self.time_ms < session.lapses_at_ms)?;
-            let held =
-                *(reply.authority.iter()).find(|it| it.segment.0 / 2 == segment.segment.0 / 2)?;
-            let is_passable = held.detection == Detection::Clear && !held.is_stopped;
-            Some(AreaPermission { held, is_passable })
+            let blocks =
+                (session.reply.as_ref()).map_or(&session.stored_blocks, |it| &it.authority);
+            let held = *(blocks.iter()).find(|it| it.segment == segment.segment)?;
+            let is_requested = (session.last_request.iter().flat_map(Request::get_path))
+                .any(|&it| it == segment.segment);
+            Some(AreaPermission {
+                held,
+                is_current: is_requested && self.time_ms < session.lapses_at_ms,
+                is_passable: held.detection == Detection::Clear && !held.is_stopped,
+            })
         };
-        let is_occupying = |segment| {
-            (train.occupied.iter())
-                .any(|&it| self.get_block_index(it) == self.get_block_index(segment))
-        };
-        let blocks =
-            train
-                .planner
-                .get_permitted_blocks(1000 * self.time_ms, is_occupying, find_permission);
+        let blocks = (train.planner).get_permitted_blocks(
+            1000 * self.time_ms,
+            &train.occupied,
+            find_permission,
+        );
         (blocks.iter().map(|it| (it.area, it.held.segment).into())).collect()
     }
 

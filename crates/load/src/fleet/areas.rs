@@ -382,10 +382,10 @@ impl AreaClients {
         &self,
         now: Micros,
         train: TrainHandle,
-        is_occupying: impl Fn(SegmentId) -> bool,
+        occupied_segments: &[SegmentId],
     ) -> Vec<HeldBlock> {
         let merged = &self.setup.merged;
-        let is_occupying = |segment| is_occupying(merged.to_merged_segment(segment));
+        let is_occupying = |segment| occupied_segments.contains(&merged.to_merged_segment(segment));
         let blocks =
             (self.client).get_permitted_blocks(now, NetworkTrainHandle(train.0), is_occupying);
         Vec::from_iter(blocks.iter().map(|it| HeldBlock {

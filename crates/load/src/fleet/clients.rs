@@ -256,11 +256,15 @@ impl Clients {
         &self,
         now: Micros,
         train: TrainHandle,
-        is_occupying: impl Fn(SegmentId) -> bool,
+        occupied_segments: &[SegmentId],
     ) -> Cow<'_, [HeldBlock]> {
         match self {
-            Self::Cluster(client) => client.get_permitted_blocks(now, train, is_occupying).into(),
-            Self::Network(areas) => areas.get_permitted_blocks(now, train, is_occupying).into(),
+            Self::Cluster(client) => client
+                .get_permitted_blocks(now, train, occupied_segments)
+                .into(),
+            Self::Network(areas) => areas
+                .get_permitted_blocks(now, train, occupied_segments)
+                .into(),
         }
     }
 

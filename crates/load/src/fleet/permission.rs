@@ -44,8 +44,7 @@ impl Fleet {
         let Some(reply) = self.client.get_train_reply(handle) else {
             return;
         };
-        let permitted =
-            (self.client).get_permitted_blocks(valid_until_us, handle, |it| occupied.contains(&it));
+        let permitted = (self.client).get_permitted_blocks(valid_until_us, handle, &occupied);
         if let Clients::Network(areas) = &self.client {
             let findings = &mut self.permission_findings;
             let defect =

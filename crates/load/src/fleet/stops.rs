@@ -109,8 +109,7 @@ impl Fleet {
             let occupied: SmallVec<[SegmentId; 8]> =
                 self.railway.occupied_segments(train).collect();
             let handle = TrainHandle(index as u32);
-            let permitted =
-                (self.client).get_permitted_blocks(now, handle, |it| occupied.contains(&it));
+            let permitted = (self.client).get_permitted_blocks(now, handle, &occupied);
             // The train must not be about to enter the block, where an occupancy is no stop.
             let mut blocks_ahead = permitted.get(occupied.len() + 1..)?.iter();
             let last = blocks_ahead

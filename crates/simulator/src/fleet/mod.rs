@@ -379,9 +379,9 @@ impl Fleet {
         world: &mut World,
     ) -> Ticket {
         let client = &self.clients[client_index].client;
-        let is_occupying = |segment| self.railway.is_occupying(train, segment);
+        let occupied = (self.railway).list_occupied_segments(train, client.get_train_reply(handle));
         let next = client
-            .get_permitted_blocks(world.now, handle, is_occupying)
+            .get_permitted_blocks(world.now, handle, &occupied)
             .get(1)
             .copied()
             .filter(|_| self.script.is_none())
@@ -449,8 +449,8 @@ impl Fleet {
 
     fn get_permitted_blocks(&self, train: u32, now: Micros) -> &[HeldBlock] {
         let (client, _, handle) = self.get_train(train);
-        let is_occupying = |segment| self.railway.is_occupying(train, segment);
-        client.get_permitted_blocks(now, handle, is_occupying)
+        let occupied = (self.railway).list_occupied_segments(train, client.get_train_reply(handle));
+        client.get_permitted_blocks(now, handle, &occupied)
     }
 
     /// Returns whether the reply to the last request of `train` has exactly one block.

@@ -175,10 +175,10 @@ impl Line {
     /// Enters the next block if that is permitted, and sends every report and a request.
     fn send_inputs(&mut self) -> Result<()> {
         let (now, client) = (read_monotonic_us(), &mut self.client);
-        let is_occupying = |segment| segment == self.path[self.position].0;
+        let occupied = [self.path[self.position].0];
         self.position += usize::from(
             client
-                .get_permitted_blocks(now, self.train, is_occupying)
+                .get_permitted_blocks(now, self.train, &occupied)
                 .len()
                 > 1,
         );

@@ -1,0 +1,22 @@
+//! Finds the segments that a train is on, if the application states them by a predicate.
+
+/// Returns the segments of `path` for which `is_occupying` holds, and the adjacent ones for which it
+/// does. A train is contiguous, so one that is partly off its path is on an adjacent segment.
+///
+/// The result is empty if the train is on no segment in the direction of `path`.
+pub(crate) fn list_occupied_segments<S: Copy, I: Iterator<Item = S>>(
+    path: &[S],
+    is_occupying: impl Fn(S) -> bool,
+    reverse_segment: impl Fn(S) -> S,
+    iter_successors: impl Fn(S) -> I,
+) -> Vec<S> {
+    if !path.iter().any(|&it| is_occupying(it)) {
+        return Vec::new();
+    }
+    let is_on_link = |&it: &S| is_occupying(it) || is_occupying(reverse_segment(it));
+    let mut segments = Vec::from_iter(path.iter().copied().filter(is_on_link));
+    for end in [reverse_segment(segments[0]), segments[segments.len() - 1]] {
+        segments.extend(iter_successors(end).filter(is_on_link));
+    }
+    segments
+}
