@@ -473,6 +473,32 @@ fn a_certificate_that_liars_give_to_one_replica_reaches_those_that_were_down_or_
     cluster.assert_path_is_held();
 }
 
+#[test]
+fn an_observer_gets_the_last_batches_of_a_release_from_replicas_without_an_archive() {
+    let mut cluster = LocalCluster::create();
+    for replica in ReplicaId::all() {
+        ReplicaConfig::edit_file(&cluster.directory, replica, |config| {
+            config.consensus.min_tick_interval_us = 1_000;
+            // Nothing is pruned before the upgrade, so only that can cause a gap.
+            config.consensus.checkpoint_interval_ms = 60_000;
+            config.archive.max_mib = Some(0);
+        })
+        .unwrap();
+    }
+    ALL.for_each(|index| cluster.spawn_replica(index));
+    let _observer = cluster.start_observer();
+    cluster.grant_path();
+    cluster.wait_for_audit_height(1);
+    write_program(&cluster, "next", "");
+    let digest = stage_program(&cluster, ALL, "next");
+    apply_change(&cluster, &format!("--release {digest}"));
+    wait_for_upgrade(&cluster, ALL, 1);
+    cluster.wait_for_audit_height(get_status(&cluster, 0).node.final_height + 1);
+    let text = expect_status(&cluster, "audit verify --json --cluster .", 0);
+    let summary: serde_json::Value = serde_json::from_str(&text).unwrap();
+    assert_eq!(summary["gaps"], serde_json::json!([]), "{text}");
+}
+
 /// Two builds that cannot replace each other must not report one version.
 #[test]
 fn the_version_changes_with_the_peer_protocol_and_the_stored_formats() {

@@ -1,8 +1,11 @@
 //! `vumara backup` and `vumara restore`
 
+mod audit_log;
+mod configuration;
 mod restore;
 mod save;
 mod store;
+mod update;
 
 pub use restore::{RestoreArguments, run_restore};
 pub use save::{BackupArguments, run_backup};
@@ -13,6 +16,7 @@ const REPLICA_FILE: &str = "replica.toml";
 const REPLICA_KEY_FILE: &str = "replica.key";
 const PROVISIONING_FILE: &str = "provisioning.key";
 const OBSERVER_KEY_FILE: &str = "observer.key";
+const RECORDS_FILE: &str = "key-records.toml";
 const AUDIT_DIRECTORY: &str = "audit";
 /// Beside `replica.toml`, or in the audit log's directory.
 const PROGRAM_DIRECTORY: &str = "programs";
@@ -22,6 +26,6 @@ const PUBLIC_FILES: [&str; 5] = [
     ClusterDirectory::LAYOUT_FILE,
     ClusterDirectory::GENESIS_FILE,
     ClusterDirectory::CHANGES_FILE,
-    "recovery.bin",
-    "key-records.toml",
+    ClusterDirectory::STATEMENTS_FILE,
+    RECORDS_FILE,
 ];

@@ -16,6 +16,7 @@ use vumara_service::upgrade::{compute_running_digest, fetch_upgrade_report};
 use vumara_service::{fetch_links, fetch_statements, probe_device_port};
 use vumara_storage::Salvage;
 
+use super::audit_log::parse_segment_name;
 use super::store::{Store, compute_digest, create_private_directory, install_file};
 use super::{PROGRAM_DIRECTORY, PROVISIONING_FILE, PUBLIC_FILES, REPLICA_FILE, REPLICA_KEY_FILE};
 
@@ -45,14 +46,15 @@ pub struct RestoreArguments {
 /// The source and the permission bits of each file, by its name in a backup.
 type Sources = BTreeMap<String, (PathBuf, u32)>;
 
-fn list_sources(arguments: &RestoreArguments) -> Result<Sources> {
+/// One damaged segment must not withhold the rest of a log, so it is only added to `faults`.
+fn list_sources(arguments: &RestoreArguments, faults: &mut Vec<String>) -> Result<Sources> {
     let store = Store(arguments.backup.clone());
     let (index, mut sources) = (store.read_index()?, Sources::new());
     for (name, entry) in &index.files {
-        sources.insert(
-            name.clone(),
-            (store.verify_file(name, entry)?, entry.get_mode()),
-        );
+        match store.verify_file(name, entry) {
+            Err(error) if parse_segment_name(name).is_some() => faults.push(error.to_string()),
+            path => _ = sources.insert(name.clone(), (path?, entry.get_mode())),
+        }
     }
     if let Some(path) = &arguments.cluster {
         let current = ClusterConfig::load_installed(path)?;
@@ -214,7 +216,8 @@ fn check_owner(directory: &Path) -> Result<()> {
 
 pub fn run_restore(arguments: RestoreArguments) -> Result<()> {
     check_owner(&arguments.output)?;
-    let mut sources = list_sources(&arguments)?;
+    let mut faults = Vec::new();
+    let mut sources = list_sources(&arguments, &mut faults)?;
     let replica = (sources
         .get(REPLICA_FILE)
         .map(|it| ReplicaConfig::load(&it.0)))
@@ -295,5 +298,10 @@ pub fn run_restore(arguments: RestoreArguments) -> Result<()> {
              issued since the backup are recorded only there."
         )?;
     }
+    ensure!(
+        faults.is_empty(),
+        "the restored audit log is incomplete:\n  {}",
+        faults.join("\n  ")
+    );
     Ok(())
 }

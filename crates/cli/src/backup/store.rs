@@ -21,7 +21,7 @@ pub struct Entry {
     pub digest: Digest,
     /// The permission bits.
     mode: u32,
-    byte_count: u64,
+    pub byte_count: u64,
     /// The source's status change time, which no program can set.
     changed_at_ns: i64,
 }
@@ -79,7 +79,7 @@ impl Store {
         Ok(index)
     }
 
-    fn get_object_path(&self, digest: Digest) -> PathBuf {
+    pub fn get_object_path(&self, digest: Digest) -> PathBuf {
         self.0.join(OBJECT_DIRECTORY).join(hex::encode(digest.0))
     }
 
@@ -98,22 +98,18 @@ impl Store {
         Ok(lock)
     }
 
-    /// Copies `source`, unless `previous` has its content. Returns `None` if it does not exist.
-    pub fn add_file(&self, source: &Path, previous: Option<Entry>) -> Result<Option<Entry>> {
+    /// Returns a path for a file that the next commit deletes.
+    pub fn get_scratch_path(&self) -> PathBuf {
+        self.0.join(OBJECT_DIRECTORY).join("scratch")
+    }
+
+    /// Copies `source`. Returns `None` if it does not exist.
+    pub fn add_file(&self, source: &Path) -> Result<Option<Entry>> {
         let file = match File::open(source) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             result => result.with_context(|| source.display().to_string())?,
         };
         let metadata = file.metadata()?;
-        let changed_at_ns = metadata.ctime() * 1_000_000_000 + metadata.ctime_nsec();
-        let is_unchanged = |entry: &Entry| {
-            let stored = self.get_object_path(entry.digest).metadata();
-            (entry.byte_count, entry.changed_at_ns) == (metadata.len(), changed_at_ns)
-                && stored.is_ok_and(|it| it.len() == entry.byte_count)
-        };
-        if let Some(entry) = previous.filter(is_unchanged) {
-            return Ok(Some(entry));
-        }
         let (temporary_path, mut result) = (self.0.join(OBJECT_DIRECTORY).join("new"), None);
         replace_file(&temporary_path, Visibility::Secret, |writer| {
             copy_bytes(file, writer).map(|it| result = Some(it))
@@ -124,31 +120,38 @@ impl Store {
             digest,
             mode: metadata.mode() & 0o777,
             byte_count,
-            changed_at_ns,
+            changed_at_ns: get_change_time_ns(&metadata),
         }))
     }
 
     /// Makes `index` the backup, and deletes the files that it does not list.
     pub fn commit_index(&self, index: &Index) -> Result<()> {
-        let objects = self.0.join(OBJECT_DIRECTORY);
-        File::open(&objects)?.sync_all()?;
+        File::open(self.0.join(OBJECT_DIRECTORY))?.sync_all()?;
         let text = toml::to_string(index)?;
         replace_file(&self.0.join(INDEX_FILE), Visibility::Public, |writer| {
             writer.write_all(text.as_bytes())
         })?;
+        self.delete_unlisted_objects(index)
+    }
+
+    pub fn delete_unlisted_objects(&self, index: &Index) -> Result<()> {
         let listed = BTreeSet::from_iter(
             index
                 .files
                 .values()
                 .map(|it| self.get_object_path(it.digest)),
         );
-        for entry in fs::read_dir(objects)? {
+        for entry in fs::read_dir(self.0.join(OBJECT_DIRECTORY))? {
             let path = entry?.path();
             if !listed.contains(&path) {
                 fs::remove_file(path)?;
             }
         }
         Ok(())
+    }
+
+    pub fn has_length(&self, entry: &Entry) -> bool {
+        (self.get_object_path(entry.digest).metadata()).is_ok_and(|it| it.len() == entry.byte_count)
     }
 
     /// Returns the path of the content of `entry`, after checking its digest.
@@ -163,7 +166,18 @@ impl Store {
     }
 }
 
+fn get_change_time_ns(metadata: &fs::Metadata) -> i64 {
+    metadata.ctime() * 1_000_000_000 + metadata.ctime_nsec()
+}
+
 impl Entry {
+    /// Whether `source` is unchanged since this copy of it.
+    pub fn has_source(&self, source: &Path) -> bool {
+        (source.metadata()).is_ok_and(|it| {
+            (it.len(), get_change_time_ns(&it)) == (self.byte_count, self.changed_at_ns)
+        })
+    }
+
     pub fn get_mode(&self) -> u32 {
         self.mode & 0o777
     }

@@ -1,7 +1,6 @@
 //! Lets `vumara observer` follow the cluster to a release whose program is staged in its log directory.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
@@ -14,7 +13,6 @@ use vumara_service::upgrade::{
     fetch_upgrade_report, report_missing_program,
 };
 use vumara_service::{Shutdown, fetch_links_from};
-use vumara_storage::{Identity, OsFileSystem};
 
 const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// One replica is asked per this many of those intervals.
@@ -28,17 +26,7 @@ pub fn follow_upgrades(
     shutdown: &Shutdown,
     run_observer: impl FnOnce(&Shutdown) -> Result<()> + Send,
 ) -> Result<()> {
-    // The log outlasts an epoch, and so does the program that has written it.
-    let identity = Identity {
-        cluster_id: load_config()?.cluster_id.0,
-        ..Identity::default()
-    };
-    let installation = Installation::new(
-        Arc::new(OsFileSystem),
-        log_directory,
-        log_directory,
-        identity,
-    );
+    let installation = Installation::open_for_observer(log_directory, load_config()?.cluster_id);
     installation.run_selected_program(&create_successor, shutdown)?;
     let mut follower = UpgradeFollower {
         recorded: installation.read_record()?.map(|it| it.0.certificate),

@@ -30,6 +30,7 @@ mod labels;
 pub mod record;
 mod retention;
 mod segment;
+mod span;
 mod writer;
 
 use std::fmt;
@@ -44,6 +45,7 @@ pub use fork::{ForkEvidence, ForkProof};
 pub use labels::{DisputedRange, LABEL_TOLERANCE_MS, Label, LabelRecord, Receipt};
 pub use retention::Retention;
 pub use segment::{SegmentHeader, SegmentReader};
+pub use span::SegmentSpan;
 pub use writer::{LogPosition, LogWriter};
 
 use crate::format_time;
@@ -73,7 +75,8 @@ impl SegmentFile {
         }
     }
 
-    fn parse_path(path: &Path) -> Option<Self> {
+    /// Returns the segment at `path`, if that has a segment's name.
+    pub fn parse_path(path: &Path) -> Option<Self> {
         let (epoch, height) = path.file_stem()?.to_str()?.split_once('-')?;
         let file = Self::new(path.parent()?, epoch.parse().ok()?, height.parse().ok()?);
         (file.path == path).then_some(file)

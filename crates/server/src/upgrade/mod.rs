@@ -87,6 +87,12 @@ impl NodeChannels {
         for (peer, certificate) in self.certificates.try_iter() {
             node.add_upgrade_certificate(now, peer, certificate);
         }
+        // An inactive archive states the greatest height, so that nothing waits for it, but has no batch.
+        let archived_height = if archived_height == u64::MAX {
+            0
+        } else {
+            archived_height
+        };
         if let Some(export) = node.export_upgrade(now, archived_height) {
             // The previous one is still waiting, or the replica is stopping.
             _ = self.exports.try_send(export);

@@ -134,6 +134,17 @@ impl Installation {
         (records.filter_map(|bytes| borsh::from_slice(&bytes).ok())).collect()
     }
 
+    /// Opens that of the observer of `log_directory`. The log outlasts an epoch, and so does the
+    /// program that has written it.
+    pub fn open_for_observer(log_directory: &Path, cluster_id: vumara_protocol::ClusterId) -> Self {
+        let identity = Identity {
+            cluster_id: cluster_id.0,
+            ..Identity::default()
+        };
+        let file_system = Arc::new(vumara_storage::OsFileSystem);
+        Self::new(file_system, log_directory, log_directory, identity)
+    }
+
     /// Durably records that the other files belong to the release that `certificate` has started.
     pub fn complete_upgrade(&self, certificate: &UpgradeCertificate) -> Result<()> {
         let record = UpgradeRecord {
