@@ -81,9 +81,9 @@ impl Executor {
         self.follow_state();
         // Watches end with this process. The repetitions reach the next release, which so gets new ones.
         if self.upgrade_tick == Some(executed.batch.tick)
-            && let Some(watcher) = self.state.as_mut().and_then(StateMachine::watcher_mut)
+            && let Some(state) = &mut self.state
         {
-            watcher.outdate_all_trains();
+            state.call_watcher(|watcher| watcher.outdate_all_trains());
         }
         self.unanswered_batch = Some(executed);
     }

@@ -191,8 +191,8 @@ impl Executor {
     /// Follows ordering's backlog, during which the least important notifications are dropped.
     /// Call it before a batch begins.
     pub fn set_flow_status(&mut self, status: FlowStatus) {
-        if let Some(watcher) = self.state.as_mut().and_then(StateMachine::watcher_mut) {
-            watcher.watches.has_backlog = status.has_backlog;
+        if let Some(state) = &mut self.state {
+            state.call_watcher(|watcher| watcher.watches.has_backlog = status.has_backlog);
         }
     }
 

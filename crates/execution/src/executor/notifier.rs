@@ -3,13 +3,13 @@
 use super::pacer::Pacer;
 use super::routes::Routes;
 use crate::handoff::OutgoingNotification;
-use crate::watcher::Priority;
+use crate::watcher::{Priority, Watcher};
 use crate::{Outbox, StateMachine};
 use std::cmp::Reverse;
 use vumara_authority::TrainId;
 use vumara_consensus::Micros;
 use vumara_protocol::prefetch::iter_prefetched;
-use vumara_protocol::{DeviceClass, DeviceId};
+use vumara_protocol::{DeviceClass, DeviceId, DeviceRoster};
 
 /// An [`OutgoingNotification`] without its connection.
 struct SelectedNotification {
@@ -39,9 +39,24 @@ impl Notifier {
     /// Selects the new and the deferred notifications that are due, for [`Self::send_notifications`].
     pub(super) fn select_notifications(&mut self, now: Micros, state: &mut StateMachine) {
         let (roster, height) = (state.chain().current().roster, state.last_batch().height);
-        let Some(watcher) = state.watcher_mut() else {
-            return;
-        };
+        let mut has_watcher = false;
+        state.call_watcher(|watcher| {
+            self.select_outdated_devices(now, roster, height, watcher);
+            has_watcher = true;
+        });
+        if !has_watcher {
+            // Nothing else would end their deadlines.
+            while self.pacer.pop_due(now).is_some() {}
+        }
+    }
+
+    fn select_outdated_devices(
+        &mut self,
+        now: Micros,
+        roster: DeviceRoster,
+        height: u64,
+        watcher: &mut Watcher,
+    ) {
         self.pacer.grow_to(roster.device_count());
         let mut select = |device, is_urgent, occupied_segment| {
             self.selected.push(SelectedNotification {

@@ -10,10 +10,10 @@ use super::rules_version::RulesVersion;
 use crate::ExecutionError;
 use std::sync::Arc;
 use vumara_authority::{
-    Authority, BlockId, CommandReply, ControllerPayload, Controllers, Device, DispatcherId,
-    Encoding, Report, SensorState, SwitchReportHeader, TrainId,
+    Authority, BlockId, CommandRefusal, CommandReply, ControllerPayload, Controllers, Device,
+    DispatcherId, Encoding, Report, SensorState, SwitchReportHeader, TrainId,
 };
-use vumara_change::{ClusterCommand, CommandContext, Configurations};
+use vumara_change::{ChangeRefusal, ClusterCommand, ClusterReply, CommandContext, Configurations};
 use vumara_protocol::frame::Acknowledgement;
 use vumara_protocol::{
     Answer, BatchId, DeviceClass, Digest, Input, InputKind, Outcome, REPORT_CLEAR_AFTER_OCCUPIED,
@@ -124,9 +124,11 @@ pub(super) fn run_batch(
             timestamp_ms: header.timestamp_ms,
         };
         drop(run);
+        let is_query = !matches!(command, ClusterCommand::ProposeChange { .. });
         let reply = state.execute_cluster_command(&context, &header, command)?;
         let mut run = BatchRun::new(state, &mut executed);
-        run.recorder.encode_reply(&reply)?;
+        let refusal = ClusterReply::Refused(ChangeRefusal::TooLarge);
+        (run.recorder).encode_command_reply(&reply, is_query, refusal)?;
         run.recorder
             .record_answer(input, input.compute_digest(), verdict);
     }
@@ -161,7 +163,7 @@ impl<'a> BatchRun<'a> {
                 time_ms,
                 last_answers: &mut state.last_answers,
                 monitor: state.monitor.as_mut(),
-                watcher: state.watcher.as_mut(),
+                watcher: &mut state.watcher,
                 executed,
                 decision: Vec::new(),
             },
@@ -359,7 +361,8 @@ impl<'a> BatchRun<'a> {
         self.recorder.call_watcher(|watcher, context| {
             watcher.handle_command(context, input, &command, &reply)
         });
-        self.recorder.encode_reply(&reply)?;
+        let refusal = CommandReply::Refused(CommandRefusal::TooManyBlocks);
+        (self.recorder).encode_command_reply(&reply, command.is_query(), refusal)?;
         self.recorder
             .record_answer(input, input.compute_digest(), verdict);
         if let CommandReply::KeysRevoked { device } = reply {

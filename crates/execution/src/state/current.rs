@@ -6,7 +6,7 @@ use super::image::{ImageReader, ImageWriter};
 use super::rules_version::RulesVersion;
 use super::table::DeviceTable;
 use super::{ExecutedBatch, LastAnswers, batch};
-use crate::watcher::{Context, Watcher};
+use crate::watcher::{Context, Watcher, WatcherGuard};
 use crate::{ExecutionError, Implementation};
 use std::sync::Arc;
 use vumara_authority::{Authority, Configuration, Layout, SafetyMonitor};
@@ -35,7 +35,7 @@ pub(super) struct CurrentState {
     /// See [`list_retired_flags`].
     pub(super) retired_flags: Vec<bool>,
     /// Not replicated. Only an executor's state has one.
-    pub(super) watcher: Option<Watcher>,
+    pub(super) watcher: WatcherGuard,
 }
 
 /// Returns whether each block is retired, up to the last one that is.
@@ -88,7 +88,7 @@ impl CurrentState {
             retired_flags: list_retired_flags(&configuration.layout),
             configuration,
             configurations,
-            watcher: None,
+            watcher: WatcherGuard::default(),
         })
     }
 
@@ -104,25 +104,25 @@ impl CurrentState {
         Ok(())
     }
 
-    /// It takes linear time. The watcher reads the monitor's tables, so earlier rules have none.
-    pub(super) fn create_watcher(&self) -> Option<Watcher> {
-        let context = Context {
-            layout: &self.configuration.layout,
-            roster: &self.roster,
-            table: &self.table,
-            monitor: self.monitor.as_ref()?,
-            time_ms: self.clock.get_time_ms(self.last_batch.height),
+    /// The watcher reads the monitor's tables, so earlier rules have none.
+    pub(super) fn start_watcher(&mut self) {
+        let Some(monitor) = &self.monitor else {
+            return;
         };
-        let devices = (self.roster.initial_counts()[0]..).map(DeviceId);
-        let decisions = (devices.zip(&self.last_answers))
-            .filter_map(|(device, answer)| Some((device, answer.as_ref()?.get_decision())));
-        let tickets = self.authority.export_snapshot().tickets;
-        Some(Watcher::restore(
-            &context,
-            &self.configuration,
-            &tickets,
-            decisions,
-        ))
+        self.watcher.start_watcher(self.last_batch.height, || {
+            let context = Context {
+                layout: &self.configuration.layout,
+                roster: &self.roster,
+                table: &self.table,
+                monitor,
+                time_ms: self.clock.get_time_ms(self.last_batch.height),
+            };
+            let devices = (self.roster.initial_counts()[0]..).map(DeviceId);
+            let decisions = (devices.zip(&self.last_answers))
+                .filter_map(|(device, answer)| Some((device, answer.as_ref()?.get_decision())));
+            let tickets = self.authority.export_snapshot().tickets;
+            Watcher::restore(&context, &self.configuration, &tickets, decisions)
+        });
     }
 
     /// Executes the child of the last batch.
@@ -136,9 +136,7 @@ impl CurrentState {
         let window_ms = self.configuration.parameters.confirmation_window_ms;
         self.authority.begin_batch(time_ms);
         (self.monitor.iter_mut()).for_each(|monitor| monitor.begin_batch(time_ms));
-        if let Some(watcher) = &mut self.watcher {
-            watcher.begin_batch(time_ms);
-        }
+        (self.watcher).call_watcher(|watcher| watcher.begin_batch(time_ms));
         if let Some(dated_before_ms) = self.configurations.begin_batch(batch, time_ms, window_ms) {
             self.authority.expire_commands(dated_before_ms);
         }

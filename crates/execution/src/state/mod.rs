@@ -191,21 +191,15 @@ impl StateMachine {
 
     /// Makes later batches find the devices to notify, unless they do, or run under released rules.
     pub(crate) fn start_watcher(&mut self) {
-        if let State::Current(state) = &mut self.state
-            && state.watcher.is_none()
-        {
-            // The state records a failure itself.
-            let height = state.last_batch.height;
-            state.watcher = (self.failure)
-                .run_guarded(height, || Ok(state.create_watcher()))
-                .unwrap_or_default();
+        if let State::Current(state) = &mut self.state {
+            state.start_watcher();
         }
     }
 
-    pub(crate) fn watcher_mut(&mut self) -> Option<&mut Watcher> {
-        match &mut self.state {
-            State::Released(_) => None,
-            State::Current(state) => state.watcher.as_mut(),
+    /// Runs `call` if the state has a watcher.
+    pub(crate) fn call_watcher(&mut self, call: impl FnOnce(&mut Watcher)) {
+        if let State::Current(state) = &mut self.state {
+            state.watcher.call_watcher(call);
         }
     }
 

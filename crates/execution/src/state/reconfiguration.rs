@@ -62,9 +62,7 @@ impl CurrentState {
         }
         (self.monitor.as_mut()).map_or(Ok(()), |it| it.check_change(&next, successions))?;
         self.configurations.apply_transition(transition);
-        if let Some(watcher) = &mut self.watcher {
-            watcher.handle_change(&next);
-        }
+        (self.watcher).call_watcher(|watcher| watcher.handle_change(&next));
         self.configuration = next;
         self.layout_tags = self.configurations.list_layout_tags();
         self.roster = self.configurations.chain().current().roster;

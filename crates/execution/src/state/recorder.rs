@@ -6,7 +6,7 @@ use super::last_answer::LastAnswer;
 use super::session::is_state_change;
 use super::table::DeviceTable;
 use crate::ExecutionError;
-use crate::watcher::{Context, Watcher};
+use crate::watcher::{Context, Watcher, WatcherGuard};
 use std::sync::Arc;
 use vumara_authority::{Encoding, Layout, SafetyMonitor, Violation};
 use vumara_protocol::frame::MAX_DECISION_BYTES;
@@ -20,7 +20,7 @@ pub(super) struct Recorder<'a> {
     pub(super) time_ms: u64,
     pub(super) last_answers: &'a mut LastAnswers,
     pub(super) monitor: Option<&'a mut SafetyMonitor>,
-    pub(super) watcher: Option<&'a mut Watcher>,
+    pub(super) watcher: &'a mut WatcherGuard,
     pub(super) executed: &'a mut ExecutedBatch,
     /// The encoded reply that the next answer carries.
     pub(super) decision: Vec<u8>,
@@ -37,7 +37,7 @@ impl Recorder<'_> {
 
     #[inline]
     pub(super) fn call_watcher(&mut self, call: impl FnOnce(&mut Watcher, &Context<'_>)) {
-        if let (Some(watcher), Some(monitor)) = (&mut self.watcher, &self.monitor) {
+        if let Some(monitor) = &self.monitor {
             let context = Context {
                 layout: self.layout,
                 roster: &self.roster,
@@ -45,7 +45,7 @@ impl Recorder<'_> {
                 monitor,
                 time_ms: self.time_ms,
             };
-            call(watcher, &context);
+            self.watcher.call_watcher(|watcher| call(watcher, &context));
         }
     }
 
@@ -62,6 +62,23 @@ impl Recorder<'_> {
             });
         }
         Ok(())
+    }
+
+    /// Encodes the reply to a command. If `is_query` and the reply is too long, it encodes `refusal`.
+    /// A query changes nothing, and all replicas would fail on the same long list.
+    pub(super) fn encode_command_reply<Reply: Encoding>(
+        &mut self,
+        reply: &Reply,
+        is_query: bool,
+        refusal: Reply,
+    ) -> Result<(), ExecutionError> {
+        match self.encode_reply(reply) {
+            Err(_) if is_query => {
+                self.decision.clear();
+                self.encode_reply(&refusal)
+            }
+            result => result,
+        }
     }
 
     /// Takes `self.decision`. The device's previous answer is overwritten where it is not shared:

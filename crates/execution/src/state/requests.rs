@@ -151,10 +151,10 @@ struct CheckStage<'a, 'b> {
 }
 
 impl CheckStage<'_, '_> {
-    fn prefetch_trains(&self, trains: impl Iterator<Item = TrainId>) {
+    fn prefetch_trains(&mut self, trains: impl Iterator<Item = TrainId>) {
         for train in trains {
             prefetch_item(self.recorder.last_answers, train.0 as usize);
-            (self.recorder.watcher.iter()).for_each(|watcher| watcher.prefetch_train(train));
+            (self.recorder.watcher).call_watcher(|watcher| watcher.prefetch_train(train));
         }
     }
 
@@ -206,7 +206,7 @@ impl CheckStage<'_, '_> {
         }
         // Only an executor's state has a watcher, and needs the leaves.
         let unhashed_count = recorder.executed.answers.len() - recorder.executed.leaves.len();
-        if recorder.watcher.is_some() && unhashed_count >= HASHED_ANSWER_COUNT {
+        if recorder.watcher.is_running() && unhashed_count >= HASHED_ANSWER_COUNT {
             recorder.executed.compute_leaves();
         }
         Ok(())

@@ -5,11 +5,13 @@
 //! right after each call of the rules, while the reply is in the cache.
 
 mod commands;
+mod guard;
 mod index;
 mod requests;
 mod switches;
 mod watches;
 
+pub(crate) use guard::WatcherGuard;
 pub(crate) use requests::ExecutedRequest;
 
 use crate::state::table::DeviceTable;

@@ -26,6 +26,8 @@ enum Defect {
     WithheldGrant,
     WrongExport,
     OversizedReply,
+    /// Exports a ticket of no train, on which the watcher panics.
+    ForeignTicket,
 }
 
 #[derive(Clone)]
@@ -125,6 +127,17 @@ impl Authority for Defective {
         if self.1.is_triggered(Defect::WrongExport) {
             snapshot.blocks[0] = BlockRecord::Clear { age_ms: 0 };
         }
+        if self.1.is_triggered(Defect::ForeignTicket) {
+            snapshot.tickets.push(vumara_authority::Ticket {
+                train: TrainId(u32::MAX),
+                number: 0,
+                renewed_at_ms: 0,
+                entries: Vec::new(),
+                claimed_at_ms: None,
+                expiry_count: 0,
+                is_paused: false,
+            });
+        }
         snapshot
     }
 
@@ -178,7 +191,11 @@ fn list_critical_inputs() -> [Input; 4] {
     [
         create_report(2, 2, SensorState::Occupied),
         create_open(TRAINS[2], 1, 2),
-        create_command(DISPATCHERS[0], 1, &Command::ShowBlock { block: BlockId(0) }),
+        create_command(
+            DISPATCHERS[0],
+            1,
+            &Command::WithdrawYield { train: TrainId(1) },
+        ),
         create_move(TRAINS[0], 2, &[0, 1, 2]),
     ]
 }
@@ -266,6 +283,32 @@ fn failed_batch_releases_no_answer_and_is_answered_after_a_restore() {
         assert_eq!(replies.len(), 4);
         assert_eq!(replies[2].list_held_blocks(), [0, 1]);
     }
+}
+
+#[test]
+fn an_oversized_reply_to_a_query_becomes_a_refusal() {
+    let (mut replica, is_active) = start_replica(Defect::OversizedReply);
+    let connection = replica.connect();
+    is_active.store(true, Relaxed);
+    let query = create_command(DISPATCHERS[0], 1, &Command::ShowBlock { block: BlockId(0) });
+    let reply = replica.exchange_input(connection, &query).unwrap();
+    let expected = CommandReply::Refused(vumara_authority::CommandRefusal::TooManyBlocks);
+    assert_eq!(
+        reply.decision,
+        vumara_authority::Encoding::encode(&expected)
+    );
+    assert!(replica.executor.is_replying());
+}
+
+#[test]
+fn a_panic_of_the_watcher_stops_no_answer() {
+    let (implementation, is_active) = seed_defect(Defect::ForeignTicket);
+    is_active.store(true, Relaxed);
+    let mut replica = Replica::start_with(ROSTER, implementation).populate();
+    let connection = replica.connect();
+    let reply = replica.exchange_input(connection, &create_move(TRAINS[0], 2, &[0, 1, 2]));
+    assert_eq!(reply.unwrap().list_held_blocks(), [0, 1, 2]);
+    assert_eq!(replica.executor.statistics().failure_count, 0);
 }
 
 #[test]
