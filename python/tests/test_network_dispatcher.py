@@ -1,6 +1,8 @@
 """The network dispatcher against the 3 areas of `test_network`."""
 
 import contextlib
+import dataclasses
+import resource
 
 import pytest
 from local_cluster import TIMEOUT_S
@@ -10,6 +12,7 @@ from test_recovery import STOP_ORDER_ID
 
 import vumara
 from vumara import AreaStatus, commands
+from vumara.client import read_monotonic_ms
 from vumara.train_location import is_train_confined
 
 APPLIED, NOT_AUTHORIZED = AreaStatus.APPLIED, AreaStatus.NOT_AUTHORIZED
@@ -21,10 +24,10 @@ def railway(tmp_path):
         yield Railway(tmp_path, stack)
 
 
-def create_dispatcher(railway, index):
+def create_dispatcher(railway, index, clock=read_monotonic_ms):
     key_file = railway.directory / f"west/devices/dispatcher-{index}.keys"
     keys = vumara.load_network_keys(key_file, railway.network)
-    return railway.stack.enter_context(vumara.NetworkDispatcher(railway.network, keys))
+    return railway.stack.enter_context(vumara.NetworkDispatcher(railway.network, keys, clock))
 
 
 def list_statuses(results):
@@ -37,19 +40,21 @@ def test_orders_about_a_train_state_whether_they_cover_it(railway):
         ({0: [0, 4]}, True),
         ({0: [4, 8], 1: []}, False),
         ({1: [0, 2]}, False),
-        ({0: [8], 1: [0, 2]}, True),
-        ({0: [8], 2: [0]}, False),
-        ({0: [100]}, False),
+        ({0: [0]}, False),
+        ({0: [8], 1: [0, 2]}, False),
+        ({0: [4, 8], 1: [0, 2]}, True),
+        ({0: [4, 8], 2: [0]}, False),
+        ({0: [0, 100]}, False),
     ]:
         assert is_train_confined(railway.network, paths) == expected, paths
     first, second = create_dispatcher(railway, 1), create_dispatcher(railway, 2)
-    railway.register_train(0, EASTBOUND[2:4])
-    railway.request_path(0, EASTBOUND[2:4])
+    railway.register_train(0, EASTBOUND[1:4])
+    railway.request_path(0, EASTBOUND[1:4])
     for train, expected in [(0, True), (1, False)]:
         stop = first.stop_train(1, train, TIMEOUT_S)
         assert list_statuses(stop.areas) == [APPLIED, APPLIED, NOT_AUTHORIZED]
         assert stop.is_train_covered == expected
-        railway.wait_for_permission(0, EASTBOUND[2:4] if train else [])
+        railway.wait_for_permission(0, EASTBOUND[1:4] if train else [])
         conflict = second.stop_train(1, train, TIMEOUT_S)
         assert list_statuses(conflict.areas)[:2] == [AreaStatus.REFUSED] * 2
         assert list_statuses(first.lift_restriction(1, TIMEOUT_S)) == [APPLIED] * 2
@@ -59,7 +64,60 @@ def test_orders_about_a_train_state_whether_they_cover_it(railway):
     for dispatcher in (second, first):
         removal = dispatcher.begin_removal(1, 0, TIMEOUT_S)
         assert (removal.areas[0].status, removal.is_train_covered) == (APPLIED, False)
-    assert first.begin_removal(2, 1, TIMEOUT_S).areas[1].status is AreaStatus.NOT_CONCERNED
+    # Train 1 holds nothing yet, so it may enter any area.
+    removal = first.begin_removal(2, 1, TIMEOUT_S)
+    assert (removal.areas[1].reply.summary.kind, removal.is_train_covered) == (
+        commands.StopTrain(1),
+        False,
+    )
+
+    network = dataclasses.replace(railway.network, areas=railway.network.areas[:2])
+    keys = vumara.load_network_keys(railway.directory / "west/devices/dispatcher-3.keys", network)
+    with vumara.NetworkDispatcher(network, keys) as outdated:
+        stop = outdated.stop_train(3, 1, TIMEOUT_S)
+    assert (list_statuses(stop.areas), stop.is_train_covered) == ([APPLIED] * 2, False)
+
+
+def test_lift_ends_only_the_restriction_that_its_sender_saw(railway):
+    owner = create_dispatcher(railway, 1)
+    owner.restrict_blocks(7, [(1, 0)], commands.StopBlocks, TIMEOUT_S)
+    owner.restrict_blocks(7, [(0, 0)], commands.Closure, TIMEOUT_S)
+    refused = AreaStatus.REFUSED
+    results = create_dispatcher(railway, 2).lift_restriction(7, TIMEOUT_S)
+    assert list_statuses(results) == [refused] * 2
+    assert list_statuses(owner.lift_restriction(7, TIMEOUT_S)) == [APPLIED, refused]
+
+    # The link stalls for 6 s after the call, which so precedes the stop.
+    offsets_ms = []
+    delayed = create_dispatcher(
+        railway, 2, lambda: read_monotonic_ms() - (offsets_ms.pop() if offsets_ms else 0)
+    )
+    owner.restrict_blocks(8, [(0, 0)], commands.StopBlocks, TIMEOUT_S)
+    offsets_ms.append(6000)
+    result = delayed.lift_restriction(8, TIMEOUT_S)[0]
+    assert result.reply == commands.Refused(commands.UnknownRestriction())
+
+    # A standby fences `owner`, whose queries must not take the session back.
+    standby, query = create_dispatcher(railway, 1), {0: commands.ShowRestriction(8)}
+    standby.send_commands(query, TIMEOUT_S)
+    for expected, timeout_s in [(AreaStatus.UNKNOWN, 10), (AreaStatus.NOT_SENT, 2)]:
+        assert list_statuses(owner.send_commands(query, timeout_s)) == [expected]
+    for identifier, dispatcher in enumerate([standby, owner]):
+        results = dispatcher.restrict_blocks(identifier, [(0, 0)], commands.StopBlocks, TIMEOUT_S)
+        assert list_statuses(results) == [APPLIED]
+
+
+def test_areas_take_turns_under_a_low_file_limit(railway, monkeypatch):
+    monkeypatch.setattr(resource, "getrlimit", lambda _: (32, 32))
+    open_counts = []
+
+    def read_clock():
+        open_counts.append(len(dispatcher._consoles))
+        return read_monotonic_ms()
+
+    dispatcher = create_dispatcher(railway, 1, read_clock)
+    assert list_statuses(dispatcher.stop_all(1, TIMEOUT_S)) == [APPLIED, APPLIED, NOT_AUTHORIZED]
+    assert max(open_counts) == 1
 
 
 def test_repetition_completes_an_order_that_a_dead_area_missed(railway):
@@ -89,11 +147,17 @@ def test_orders_reach_an_area_after_its_recovery(railway):
             identifier, [(0, 0), (1, 0)], commands.StopBlocks, TIMEOUT_S
         )
         assert list_statuses(results) == [APPLIED] * 2
-    recover_cluster(railway.areas[0])
+    railway.register_train(0, EASTBOUND[:2])
+    railway.trains.pop(0).close()
+    recover_cluster(railway.areas[0], "--accept-data-loss")
 
+    command = commands.Impose(9, commands.StopAll())
+    reply = railway.gateways[0].execute_command(railway.dispatchers[0], command, TIMEOUT_S)
+    assert isinstance(reply, commands.Imposed)
     # Both consoles still have their sessions of epoch 0.
     stop = dispatchers[0].stop_train(2, 0, TIMEOUT_S)
     assert list_statuses(stop.areas) == [APPLIED, APPLIED, NOT_AUTHORIZED]
+    assert (stop.areas[0].train.path, stop.is_train_covered) == ((0, 4), False)
     lift = {0: commands.Lift(STOP_ORDER_ID)}
     [result] = dispatchers[1].send_commands(lift, TIMEOUT_S).values()
     assert (result.status, type(result.error)) == (AreaStatus.UNKNOWN, vumara.RecoveredError)

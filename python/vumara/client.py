@@ -11,13 +11,13 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Self, TypeVar
 
 from .chain import follow_link
-from .commands import Command, CommandReply
+from .commands import Command, CommandReply, IdentifierInUse, Impose, ImposeWithReason, Refused
 from .config import Cluster, DeviceKeys, read_layout_digest
 from .connection import Connection
 from .controller import Controller
 from .device import Clock, Device, DeviceContext, PendingInput
 from .dispatcher import Dispatcher, may_lack_reports
-from .errors import ConfigError, KeysRevokedError, LayoutMismatchError
+from .errors import ConfigError, KeysRevokedError, LayoutMismatchError, RecoveredError
 from .flow import Copies, RoundTrips, compute_backoff_ms, compute_report_share, find_third_highest
 from .heights import CertifiedHeights
 from .keys import parse_key_response, unwrap_key
@@ -252,6 +252,7 @@ class Client:
 
         In a client's first seconds, a query that shows a block as unknown, or a closure as not in
         force, is repeated until the sensors have had time to report. `timeout_s` applies to each.
+        A restriction that a recovery abandons is imposed in the new epoch.
         """
         # With a `report_max_age_ms` close to the interval, the warm-up never ends.
         deadline_ms = self._clock() + max(1000 * timeout_s, self._heights.warm_up_ms)
@@ -259,7 +260,16 @@ class Client:
             now_ms = self._clock()
             is_last = not self._heights.is_warming_up(now_ms) or now_ms >= deadline_ms
             dispatcher.send_command(command)
-            self.wait_for_answers(dispatcher, timeout_s=timeout_s)
+            try:
+                self.wait_for_answers(dispatcher, timeout_s=timeout_s)
+            except RecoveredError:
+                if not isinstance(command, Impose | ImposeWithReason):
+                    raise
+                dispatcher.send_command(command)
+                self.wait_for_answers(dispatcher, timeout_s=timeout_s)
+                if dispatcher.reply == Refused(IdentifierInUse()):
+                    # The abandoned command may be the cause.
+                    raise
             reply = dispatcher.reply
             assert reply is not None
             if is_last or not may_lack_reports(reply):

@@ -81,13 +81,25 @@ class Dispatcher(Device):
         # How long before `_called_ms` the input behind the reference height may have been sent.
         self._max_height_age_ms = MAX_HEIGHT_AGE_MS
 
-    def send_command(self, command: Command) -> None:
-        """Send `command`, once the previous one has a reply or `reopen_session` abandoned it."""
+    @property
+    def is_taken_over(self) -> bool:
+        """Whether a certified answer has shown that another process has fenced this one."""
+        return self._is_taken_over
+
+    def send_command(self, command: Command, called_ms: int | None = None) -> None:
+        """Send `command`, once the previous one has a reply or `reopen_session` abandoned it.
+
+        `called_ms` is the client's clock when the user decided on it, by default now. The time
+        since then counts against its confirmation window, and it applies to no later object.
+        """
         if self._pending_command is not None:
             raise CommandPendingError(f"command={self._pending_command!r} has no reply yet")
-        payload, now_ms = encode_value(Command, command, "command"), self._clock()
-        self._called_ms = now_ms if isinstance(command, CONFIRMED_COMMANDS) else None
-        self._known_height = self._heights.newest_height
+        payload, heights = encode_value(Command, command, "command"), self._heights
+        called_ms = self._clock() if called_ms is None else called_ms
+        self._called_ms = called_ms if isinstance(command, CONFIRMED_COMMANDS) else None
+        self._known_height = (
+            heights.newest_height if (heights.certified_ms or 0) <= called_ms else 0
+        )
         self._max_height_age_ms = 0 if _lacks_serial(command) else MAX_HEIGHT_AGE_MS
         self._submit_input(payload)
         if self._is_awaiting_probe():

@@ -1,10 +1,12 @@
 """Sends one dispatcher's orders to the areas of a network, on the caller's thread."""
 
 import enum
+import resource
 import selectors
 import time
 from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
+from itertools import islice
 from typing import Self, TypeAlias, TypeVar
 
 from . import commands
@@ -28,6 +30,11 @@ from .train_location import is_train_confined
 _T = TypeVar("_T")
 _Steps: TypeAlias = Generator[None, None, _T]
 """Yields whenever it waits for a poll."""
+_AreaOrder: TypeAlias = Callable[[int, "_AreaConsole"], _Steps["AreaResult"]]
+
+_FILES_PER_AREA = 32
+"""Covers an area's 7 connections, concurrent attempts to connect, and the application's share."""
+_STOPS = (commands.StopAll, commands.StopBlocks, commands.StopTrain)
 
 
 class AreaStatus(enum.IntEnum):
@@ -41,6 +48,7 @@ class AreaStatus(enum.IntEnum):
     """This dispatcher is a guest there, or has no keys. The area's own dispatchers must act."""
     AWAITING_CONFIRMATION = 3
     REFUSED = 4
+    """It is not in effect, or by `PartlyImposed` only for some of its track."""
     NOT_SENT = 5
     """No session could be opened, so it is not in effect."""
     UNKNOWN = 6
@@ -57,6 +65,8 @@ class AreaResult:
     """The cause of `NOT_SENT` or `UNKNOWN`."""
     train: commands.TrainRecord | None = None
     """For an order about a train, its state afterwards, if the area has stated it."""
+    is_train_confirmed: bool = False
+    """Whether `train` is present, and no recovery may have restored a path that it has left."""
 
 
 @dataclass(frozen=True)
@@ -72,7 +82,7 @@ def _classify_reply(reply: CommandReply) -> AreaStatus:
     match reply:
         case commands.Refused(commands.NotAuthorized()):
             return AreaStatus.NOT_AUTHORIZED
-        case commands.Refused():
+        case commands.Refused() | commands.PartlyImposed():
             return AreaStatus.REFUSED
         case commands.AwaitingConfirmation():
             return AreaStatus.AWAITING_CONFIRMATION
@@ -84,7 +94,12 @@ class _AreaConsole(Client):
 
     dispatcher: Dispatcher | None = None
     timeout_s = DEFAULT_TIMEOUT_S
+    called_ms = 0
+    """The time of the application's call, at which its commands are dated."""
     has_failed = False
+
+    def is_taken_over(self) -> bool:
+        return self.dispatcher is not None and self.dispatcher.is_taken_over
 
     def get_index(self) -> int:
         """Return the dispatcher's index in this area, by inverting `Cluster.compute_device`."""
@@ -115,7 +130,7 @@ class _AreaConsole(Client):
     def send_once(self, command: Command) -> _Steps[AreaResult]:
         dispatcher = self.dispatcher
         assert dispatcher is not None
-        dispatcher.send_command(command)
+        dispatcher.send_command(command, self.called_ms)
         yield from self.await_condition(lambda: not dispatcher.is_waiting)
         dispatcher.check_session()
         if dispatcher.reply is None:
@@ -151,13 +166,31 @@ class _AreaConsole(Client):
                         return stored
         return result
 
-    def read_train(self, train: int) -> _Steps[commands.FullTrainDetails | None]:
+    def add_train_state(self, result: AreaResult, train: int) -> _Steps[AreaResult]:
+        """Return `result` with the state of `train`, or with none if the area does not state it."""
+        result, reply = replace(result, train=None, is_train_confirmed=False), None
         try:
-            reply = (yield from self.send_once(commands.ShowTrainDetails(train))).reply
+            # Replicas of 0.4.0 lack `ShowTrainHolding`, which only a recovered area needs.
+            if self.cluster.epoch == 0:
+                reply = (yield from self.send_once(commands.ShowTrainDetails(train))).reply
+            if self.cluster.epoch > 0:
+                reply = (yield from self.send_once(commands.ShowTrainHolding(train))).reply
         except (TimeoutError, VumaraError):
             self.has_failed = True
-            return None
-        return reply if isinstance(reply, commands.FullTrainDetails) else None
+            return result
+        match reply:
+            case commands.TrainHolding(details, is_confirmed):
+                return replace(result, train=details.record, is_train_confirmed=is_confirmed)
+            case commands.FullTrainDetails():
+                return replace(result, train=reply.record, is_train_confirmed=True)
+        return result
+
+    def find_restriction(self, restriction_id: int) -> _Steps[AreaResult]:
+        """Return a page that starts with that restriction, or `NOT_CONCERNED`."""
+        result = yield from self.send_once(commands.ListRestrictionDetails(restriction_id))
+        entry = _get_first_entry(result)
+        is_present = entry is not None and entry.summary.id == restriction_id
+        return result if is_present else AreaResult(AreaStatus.NOT_CONCERNED)
 
 
 class NetworkDispatcher:
@@ -166,6 +199,7 @@ class NetworkDispatcher:
     A call serves all areas at once, so an unreachable one delays only the call's return.
     `timeout_s` applies to each session opening and each reply. Every call can be repeated.
     An order that a recovery abandons is `UNKNOWN`, but a restriction is imposed in the new epoch.
+    In an area where another process has taken the session, only a stop order takes it back.
     """
 
     def __init__(
@@ -184,6 +218,10 @@ class NetworkDispatcher:
         self.network, self._keys, self._clock = network, keys, clock
         self._selector = selectors.DefaultSelector()
         self._consoles: dict[int, _AreaConsole] = {}
+        # By area, as of its last result.
+        self._layout_digests: dict[int, bytes] = {}
+        # The kind of this dispatcher's newest order with each identifier, until that is lifted.
+        self._order_kinds: dict[int, commands.RestrictionKind] = {}
 
     def __enter__(self) -> Self:
         return self
@@ -206,6 +244,7 @@ class NetworkDispatcher:
             area_commands,
             lambda area, console: console.send_command(area_commands[area]),
             timeout_s,
+            all(map(_is_stop_order, area_commands.values())),
         )
 
     def broadcast_command(
@@ -239,116 +278,170 @@ class NetworkDispatcher:
         self, restriction_id: int, train: int, timeout_s: float = DEFAULT_TIMEOUT_S
     ) -> TrainOrderResult:
         """Stop `train` in every area, and then read what it holds there."""
-        _check_commands([commands.Impose(restriction_id, commands.StopTrain(train))])
-
-        def stop_in_area(_: int, console: _AreaConsole) -> _Steps[AreaResult]:
-            result = yield from console.impose(restriction_id, commands.StopTrain(train))
-            details = yield from console.read_train(train)
-            return replace(result, train=details.record if details else None)
-
-        return self._run_train_order(stop_in_area, timeout_s)
+        stop = commands.StopTrain(train)
+        _check_commands([commands.Impose(restriction_id, stop)])
+        areas = range(len(self._keys))
+        results = self._stop_train_in_areas(restriction_id, stop, areas, timeout_s)
+        return TrainOrderResult(results, self._is_train_covered(results))
 
     def begin_removal(
         self, stop_id: int, train: int, timeout_s: float = DEFAULT_TIMEOUT_S
     ) -> TrainOrderResult:
         """Begin the removal of `train` wherever this dispatcher has full authority.
 
-        As a guest, impose the stop `stop_id` instead, if the train holds or awaits a block there.
+        As a guest, impose the stop `stop_id` instead, unless the train is proven to be elsewhere.
         """
-        _check_commands([commands.Impose(stop_id, commands.StopTrain(train))])
+        stop = commands.StopTrain(train)
+        _check_commands([commands.Impose(stop_id, stop)])
 
         def remove_in_area(_: int, console: _AreaConsole) -> _Steps[AreaResult]:
             result = yield from console.send_once(commands.BeginRemoval(train))
-            if (details := (yield from console.read_train(train))) is None:
+            result = yield from console.add_train_state(result, train)
+            if result.train and result.train.status != commands.Active():
+                return replace(result, status=AreaStatus.APPLIED)
+            if result.train is None or result.status is not AreaStatus.NOT_AUTHORIZED:
                 return result
-            status = result.status
-            if details.record.status != commands.Active():
-                status = AreaStatus.APPLIED
-            elif status is AreaStatus.NOT_AUTHORIZED:
-                if details.record.path or details.awaited_blocks:
-                    result = yield from console.impose(stop_id, commands.StopTrain(train))
-                    status = max(status, result.status)
-                else:
-                    status = AreaStatus.NOT_CONCERNED
-            return replace(result, status=status, train=details.record)
+            if not result.train.path:
+                return replace(result, status=AreaStatus.NOT_CONCERNED)
+            result = yield from console.impose(stop_id, stop)
+            result = replace(result, status=max(result.status, AreaStatus.NOT_AUTHORIZED))
+            return (yield from console.add_train_state(result, train))
 
-        return self._run_train_order(remove_in_area, timeout_s)
+        results = self._run_in_areas(range(len(self._keys)), remove_in_area, timeout_s, True)
+        if not self._is_train_confined(results):
+            areas = [area for area in results if results[area].status is AreaStatus.NOT_CONCERNED]
+            for area, result in self._stop_train_in_areas(stop_id, stop, areas, timeout_s).items():
+                is_holder = result.train is not None and bool(result.train.path)
+                minimum = AreaStatus.NOT_AUTHORIZED if is_holder else AreaStatus.APPLIED
+                results[area] = replace(result, status=max(result.status, minimum))
+        self._record_order(stop_id, results)
+        return TrainOrderResult(results, self._is_train_covered(results))
 
     def lift_restriction(
         self, restriction_id: int, timeout_s: float = DEFAULT_TIMEOUT_S
     ) -> dict[int, AreaResult]:
-        """Lift the restriction in every area for which the dispatcher has keys, and that has it."""
-        _check_commands([commands.Lift(restriction_id)])
+        """Lift the restriction in every area for which the dispatcher has keys, and that has it.
+
+        Areas can use one identifier for different orders. If this object has imposed one with it,
+        only restrictions of that kind are lifted. Otherwise all areas must answer, and their
+        restrictions must have one kind and reason. Any other is `REFUSED`, and is the first entry
+        of its `reply`, with the serial for a `WithSerial`.
+        """
+        lift = commands.Lift(restriction_id)
+        _check_commands([lift])
+        areas, called_ms = [area for area, keys in enumerate(self._keys) if keys], self._clock()
+        kind, results = self._order_kinds.get(restriction_id), {}
+        if kind is None:
+            results = self._run_in_areas(
+                areas, lambda _, console: console.find_restriction(restriction_id), timeout_s
+            )
+            entries = {area: entry for area in areas if (entry := _get_first_entry(results[area]))}
+            orders = {(entry.summary.kind, entry.reason) for entry in entries.values()}
+            if len(orders) != 1 or any(it.status > AreaStatus.APPLIED for it in results.values()):
+                return results | {
+                    area: replace(results[area], status=AreaStatus.REFUSED) for area in entries
+                }
+            areas, kind = list(entries), orders.pop()[0]
 
         def lift_in_area(_: int, console: _AreaConsole) -> _Steps[AreaResult]:
-            stored = yield from console.send_once(commands.ShowRestriction(restriction_id))
-            if stored.status is AreaStatus.REFUSED:
-                return replace(stored, status=AreaStatus.NOT_CONCERNED)
-            return (yield from console.send_once(commands.Lift(restriction_id)))
+            console.called_ms = called_ms
+            stored = yield from console.find_restriction(restriction_id)
+            if (entry := _get_first_entry(stored)) is None:
+                return stored
+            if entry.summary.kind != kind:
+                return replace(stored, status=AreaStatus.REFUSED)
+            return (yield from console.send_once(lift))
 
-        areas = [area for area, keys in enumerate(self._keys) if keys]
-        return self._run_in_areas(areas, lift_in_area, timeout_s)
+        results |= self._run_in_areas(areas, lift_in_area, timeout_s)
+        if all(result.status <= AreaStatus.APPLIED for result in results.values()):
+            self._order_kinds.pop(restriction_id, None)
+        return results
 
     def _impose_restrictions(
         self, restriction_id: int, restrictions: Mapping[int, Restriction], timeout_s: float
     ) -> dict[int, AreaResult]:
         _check_commands(commands.Impose(restriction_id, each) for each in restrictions.values())
-        return self._run_in_areas(
+        results = self._run_in_areas(
             restrictions,
             lambda area, console: console.impose(restriction_id, restrictions[area]),
             timeout_s,
+            any(isinstance(each, _STOPS) for each in restrictions.values()),
         )
+        self._record_order(restriction_id, results)
+        return results
 
-    def _run_train_order(
-        self, execute: Callable[[int, _AreaConsole], _Steps[AreaResult]], timeout_s: float
-    ) -> TrainOrderResult:
-        results = self._run_in_areas(range(len(self._keys)), execute, timeout_s)
+    def _stop_train_in_areas(
+        self, restriction_id: int, stop: commands.StopTrain, areas: Iterable[int], timeout_s: float
+    ) -> dict[int, AreaResult]:
+        def stop_in_area(_: int, console: _AreaConsole) -> _Steps[AreaResult]:
+            result = yield from console.impose(restriction_id, stop)
+            return (yield from console.add_train_state(result, stop.train))
+
+        results = self._run_in_areas(areas, stop_in_area, timeout_s, True)
+        self._record_order(restriction_id, results)
+        return results
+
+    def _record_order(self, restriction_id: int, results: Mapping[int, AreaResult]) -> None:
+        for result in results.values():
+            if isinstance(result.reply, commands.Imposed | commands.RestrictionDetails):
+                self._order_kinds[restriction_id] = result.reply.summary.kind
+
+    def _is_train_confined(self, results: Mapping[int, AreaResult]) -> bool:
         paths = {
             area: result.train.path
             for area, result in results.items()
-            if result.status is AreaStatus.APPLIED and result.train and self._has_layout(area)
+            if result.train and result.is_train_confirmed and self._has_layout(area)
         }
-        is_settled = all(result.status <= AreaStatus.APPLIED for result in results.values())
-        return TrainOrderResult(results, is_settled or is_train_confined(self.network, paths))
+        return is_train_confined(self.network, paths)
+
+    def _is_train_covered(self, results: Mapping[int, AreaResult]) -> bool:
+        applied = {area: it for area, it in results.items() if it.status is AreaStatus.APPLIED}
+        areas = self.network.areas
+        cluster_ids = {area.cluster.cluster_id for area in areas}
+        neighbour_ids = {it.cluster_id for area in areas for it in area.topology.borders.values()}
+        has_all_areas = neighbour_ids <= cluster_ids and all(map(self._has_layout, applied))
+        return (len(applied) == len(areas) and has_all_areas) or self._is_train_confined(applied)
 
     def _has_layout(self, area: int) -> bool:
         """Return whether `network` has the area's current layout, and so all of its borders."""
-        digest = self.network.areas[area].topology.digest
-        return area in self._consoles and self._consoles[area].cluster.layout_digest == digest
+        return self._layout_digests.get(area) == self.network.areas[area].topology.digest
 
     def _run_in_areas(
-        self,
-        areas: Iterable[int],
-        execute: Callable[[int, _AreaConsole], _Steps[AreaResult]],
-        timeout_s: float,
+        self, areas: Iterable[int], execute: _AreaOrder, timeout_s: float, is_stop: bool = False
     ) -> dict[int, AreaResult]:
         results = dict.fromkeys(sorted(areas), AreaResult(AreaStatus.NOT_AUTHORIZED))
         if not all(0 <= area < len(self._keys) for area in results):
             raise ConfigError(f"areas={list(results)} must be from 0 to {len(self._keys) - 1}")
-        pending = {
-            area: self._serve_area(area, execute, timeout_s) for area in results if self._keys[area]
-        }
+        called_ms, key_count = self._clock(), sum(map(bool, self._keys))
+        file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        max_open_count = max(1, file_limit // _FILES_PER_AREA) if file_limit >= 0 else key_count
+        queued = (area for area in list(results) if self._keys[area])
+        pending: dict[int, _Steps[AreaResult]] = {}
         try:
-            while pending:
+            while True:
+                for area in islice(queued, max_open_count - len(pending)):
+                    if is_stop and area in self._consoles and self._consoles[area].is_taken_over():
+                        self._close_console(area)
+                    pending[area] = self._serve_area(area, execute, timeout_s, called_ms)
+                if not pending:
+                    return results
                 for area, steps in list(pending.items()):
                     try:
                         next(steps)
                     except StopIteration as stop:
                         results[area] = stop.value
                         del pending[area]
+                        if key_count > max_open_count:
+                            self._close_console(area)
                 if pending:
                     consoles = list(self._consoles.values())
                     poll_clients(consoles, self._selector, self._clock, MAX_POLL_TIMEOUT_S)
         finally:
-            for area in pending.keys() & self._consoles.keys():
-                self._consoles.pop(area).close()
-        return results
+            for area in pending:
+                self._close_console(area)
 
     def _serve_area(
-        self,
-        area: int,
-        execute: Callable[[int, _AreaConsole], _Steps[AreaResult]],
-        timeout_s: float,
+        self, area: int, execute: _AreaOrder, timeout_s: float, called_ms: int
     ) -> _Steps[AreaResult]:
         failure_status = AreaStatus.NOT_SENT
         try:
@@ -356,18 +449,38 @@ class NetworkDispatcher:
                 cluster, keys = self.network.areas[area].cluster, self._keys[area]
                 self._consoles[area] = _AreaConsole(cluster, keys, self._clock, self._selector)
             console = self._consoles[area]
-            console.timeout_s = timeout_s
+            console.timeout_s, console.called_ms = timeout_s, called_ms
             yield from console.open_session()
             failure_status = AreaStatus.UNKNOWN
             result = yield from execute(area, console)
+            self._layout_digests[area] = console.cluster.layout_digest
             if not console.has_failed:
                 return result
         except (TimeoutError, VumaraError) as error:
             result = AreaResult(failure_status, error=error)
         # The next session keeps an unanswered command from executing later.
+        if area in self._consoles and not self._consoles[area].is_taken_over():
+            self._close_console(area)
+        return result
+
+    def _close_console(self, area: int) -> None:
         if area in self._consoles:
             self._consoles.pop(area).close()
-        return result
+
+
+def _get_first_entry(result: AreaResult) -> commands.RestrictionEntry | None:
+    page = result.reply
+    return (
+        next(iter(page.entries), None)
+        if isinstance(page, commands.RestrictionDetailsPage)
+        else None
+    )
+
+
+def _is_stop_order(command: Command) -> bool:
+    return isinstance(command, commands.Impose | commands.ImposeWithReason) and isinstance(
+        command.restriction, _STOPS
+    )
 
 
 def _check_commands(area_commands: Iterable[Command]) -> None:

@@ -17,8 +17,8 @@ use std::time::Duration;
 use serde_json::Value;
 use support::*;
 use vumara_authority::{
-    BlockId, Command, CommandReply, Layout, Outcome, Parameters, Request, RestrictionId,
-    SensorState, TrainId,
+    BlockId, Command, CommandReply, Layout, Outcome, Parameters, Request, Restriction,
+    RestrictionId, SensorState, TrainId,
 };
 use vumara_client::{ClientError, DispatcherClient, SensorClient, ServiceConfig, TrainClient};
 use vumara_config::{ClusterConfig, ClusterDirectory, read_device_keys, read_statements};
@@ -254,7 +254,8 @@ fn running_programs_continue_after_3_replicas_are_replaced_at_other_addresses() 
     let service = ServiceConfig::from(&trackside.load_config());
     let gateway = Gateway::start(trackside.create_sensors(&service), BLOCK_COUNT);
     let (mut train, _observer) = (vehicle.connect_train(), room.start_observer());
-    let [mut sender, mut reader] = [2, 3].map(|index| vehicle.connect_dispatcher(index));
+    let [mut sender, mut reader, mut imposer] =
+        [2, 3, 4].map(|index| vehicle.connect_dispatcher(index));
     wait_for_permission(&mut train);
     room.wait_for_logged_epochs(&[0]);
     let (feed, feed_writer) = std::io::pipe().unwrap();
@@ -273,7 +274,14 @@ fn running_programs_continue_after_3_replicas_are_replaced_at_other_addresses() 
                 .is_err()
         });
     }
+    let imposition = std::thread::spawn(move || {
+        let blocks = vec![BlockId(BLOCK_COUNT - 1)];
+        let (id, restriction) = (RestrictionId(1), Restriction::StopBlocks { blocks });
+        imposer.send_command(&Command::Impose { id, restriction }, 2 * TIMEOUT)
+    });
     recover_cluster(&mut cluster, &[3, 4, 5, 6], &format_moves(&mut ports, 0..3));
+    let answer = imposition.join().unwrap().unwrap();
+    assert!(matches!(answer.reply, CommandReply::Imposed(_)));
     let reply = train.send_request(&create_move(), TIMEOUT).unwrap().reply;
     assert!(matches!(reply.outcome, Outcome::Accepted(_)) && reply.stop_order.is_some());
     assert_eq!((train.get_epoch(), count_permitted_blocks(&train)), (1, 0));

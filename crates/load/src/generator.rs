@@ -10,7 +10,7 @@ use vumara_protocol::DeviceRoster;
 
 use crate::control::{Command, Response};
 use crate::member::{Assignment, Member, read_message, write_message};
-use crate::setup::{Setup, Sizing, count_own_dispatchers, load_clusters, raise_open_file_limit};
+use crate::setup::{Setup, Sizing, count_own_dispatchers, load_clusters};
 use crate::{LoadConfig, LoadError, LoadResult, Progress};
 
 /// More processes than this mean that the limit on open files is too low for the configuration.
@@ -41,7 +41,7 @@ impl LoadGenerator {
         config: LoadConfig,
         create_command: &dyn Fn() -> process::Command,
     ) -> Result<Self, LoadError> {
-        let open_file_limit = raise_open_file_limit()?;
+        let open_file_limit = vumara_service::raise_open_file_limit()?;
         let sizing = compute_sizing(&config, Some(open_file_limit))?;
         if sizing.process_count > MAX_PROCESS_COUNT {
             return Err(LoadError::InvalidField {

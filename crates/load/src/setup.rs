@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 use vumara_authority::Controllers;
 use vumara_config::{ClusterConfig, NetworkConfig, ProvisioningKeys};
 use vumara_layout::{AreaId, BlockId, MergedLayout, Network, NetworkBlock};
 use vumara_protocol::{DeviceId, DeviceKeys, REPLICA_COUNT};
 use vumara_railway::{Plan, Region};
+use vumara_service::raise_open_file_limit;
 
 use crate::{LoadConfig, LoadError};
 
@@ -86,19 +86,6 @@ fn count_sets(config: &LoadConfig, train_count: u32, sensor_count: u32, area_cou
     u64::from(train_count.div_ceil(config.trains_per_connection)) * area_count as u64
         + u64::from(sensor_count.div_ceil(config.sensors_per_connection))
         + (area_count as u64 - 1)
-}
-
-/// Raises the soft limit on open files to the hard limit, and returns it.
-pub(crate) fn raise_open_file_limit() -> std::io::Result<u64> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: maximum,
-            maximum,
-        },
-    )?;
-    Ok(maximum.unwrap_or(u64::MAX))
 }
 
 /// Loads each area's configuration before any change, so that a resumed railway has the same routes. Its

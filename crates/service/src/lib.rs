@@ -20,14 +20,14 @@ mod version;
 pub use adoption::{fetch_later_statements, store_statements};
 pub use device_port::probe_device_port;
 pub use lifecycle::{Shutdown, ThreadGroup};
-pub use links::{fetch_links, fetch_links_from};
+pub use links::{fetch_links, fetch_links_from, fetch_newest_links};
 pub use listener::{accept_connection, accept_connections};
 pub use logging::{LogFormat, LogGuard, count_dropped_log_lines, install_logger, write_last_line};
 pub use run_codec::{decode_run, encode_run};
 pub use statements::fetch_statements;
 pub use status::{Alarm, ReplicaStatus, TrialStatus, UpgradeStatus, fetch_status};
 pub use summary::{ClusterSummary, ReplicaReport, ReplicaSummary};
-pub use system::{disable_core_dumps, read_available_bytes};
+pub use system::{disable_core_dumps, raise_open_file_limit, read_available_bytes};
 pub use version::get_version;
 
 /// The content type of `/metrics`.

@@ -2,9 +2,11 @@
 
 use std::io::Write;
 use std::net::SocketAddr;
+use std::sync::mpsc;
+use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use vumara_change::SignedLink;
 use vumara_config::ClusterConfig;
 use vumara_protocol::ReplicaId;
@@ -14,6 +16,8 @@ use crate::device_port::receive_bytes;
 
 /// For connecting to one replica, and for each of its responses.
 pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_millis(500);
+/// A cluster with fewer reachable replicas may have links that only the others have.
+const REQUIRED_RESPONSE_COUNT: usize = 5;
 
 /// Adds to `config` the verified links that any reachable replica has. Returns whether there were
 /// any. One correct replica at a known address suffices.
@@ -23,6 +27,33 @@ pub fn fetch_links(config: &mut ClusterConfig) -> bool {
         fetch_links_from(replica, config);
     }
     config.number() > number
+}
+
+/// Returns `config` with the verified links of the first 5 replicas that respond within `timeout`.
+pub fn fetch_newest_links(config: &ClusterConfig, timeout: Duration) -> Result<ClusterConfig> {
+    let (deadline, (sender, receiver)) = (Instant::now() + timeout, mpsc::channel());
+    for replica in ReplicaId::all() {
+        let (mut config, sender) = (config.clone(), sender.clone());
+        // It is not joined, so that a stalled replica delays no caller.
+        thread::spawn(move || {
+            while Instant::now() < deadline {
+                if fetch_from(config.get_replica(replica).addresses.device, &mut config).is_ok() {
+                    _ = sender.send(config);
+                    return;
+                }
+                thread::sleep(RESPONSE_TIMEOUT);
+            }
+        });
+    }
+    let mut newest = config.clone();
+    for response_count in 0..REQUIRED_RESPONSE_COUNT {
+        let response = receiver.recv_timeout(deadline.saturating_duration_since(Instant::now()));
+        let response = response.map_err(|_| {
+            anyhow!("only replica_count={response_count} responded within timeout={timeout:?}, expected {REQUIRED_RESPONSE_COUNT}")
+        })?;
+        newest = std::cmp::max_by_key(newest, response, ClusterConfig::number);
+    }
+    Ok(newest)
 }
 
 /// Adds to `config` the verified links that `replica` has, if it is reachable.

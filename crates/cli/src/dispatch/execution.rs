@@ -79,6 +79,9 @@ impl Execution {
             serials: &self.serials,
             closure_checks: &self.closure_checks,
             max_lifetime_ms: self.max_lifetime_ms,
+            has_neighbours: area.is_some()
+                || !known.get_config().guest_dispatchers.is_empty()
+                || known.get_layout().is_some_and(|it| it.borders().len() > 0),
             layout: known.get_layout(),
             area,
         }

@@ -1,8 +1,9 @@
 //! Formats certified replies as text.
 
 use vumara_authority::{
-    BlockId, Command, CommandRefusal, CommandReply, Detection, Layout, Recovery, RestrictionId,
-    RestrictionKind, RestrictionSummary, Serial, TrainDetails, TrainRecord, TrainStatus,
+    BlockId, Command, CommandRefusal, CommandReply, Detection, Device, Layout, Recovery,
+    RestrictionId, RestrictionKind, RestrictionSummary, Serial, TrainDetails, TrainRecord,
+    TrainStatus,
 };
 use vumara_change::TrackState;
 
@@ -28,6 +29,8 @@ pub struct Report<'a> {
     pub closure_checks: &'a [Option<ClosureCheck>],
     /// The longest `permission_lifetime_ms` that a train may use, if it is known.
     pub max_lifetime_ms: Option<u64>,
+    /// Whether a train can leave the cluster's track, and then run on without contact.
+    pub has_neighbours: bool,
     /// Present if a command or reply can name a block.
     pub layout: Option<&'a Layout>,
     /// The area's name, if the report is a part of a network's.
@@ -205,11 +208,20 @@ impl Report<'_> {
             ]
             }
             CommandReply::Applied => vec![format!("Applied: {command}.")],
-            CommandReply::KeysRevoked { .. } => vec![
-                format!("Applied: {command}."),
-                "The device needs the next key generation, from `vumara keys issue --generation`."
-                    .to_owned(),
-            ],
+            CommandReply::KeysRevoked { device } => {
+                let mut lines = vec![
+                    format!("Applied: {command}."),
+                    "The device needs the next key generation, from `vumara keys issue --generation`."
+                        .to_owned(),
+                ];
+                if let Device::Dispatcher(_) | Device::Train(_) = device
+                    && self.has_neighbours
+                    && self.area.is_none()
+                {
+                    lines.push("Its keys for other areas, also as a guest, stay valid until they are revoked there.".to_owned());
+                }
+                lines
+            }
             CommandReply::Imposed(summary) | CommandReply::PartlyImposed { summary, .. } => {
                 let mut lines = vec![format!(
                     "Imposed {}",
@@ -383,14 +395,17 @@ impl Report<'_> {
             (RestrictionKind::Closure, _) => {
                 "NOT CHECKED: `show-restriction` tells whether its blocks are clear".to_owned()
             }
-            _ => match self.max_lifetime_ms {
-                Some(lifetime_ms) => format!(
-                    "ordered: a train without contact may go on for {} s after the order",
-                    lifetime_ms.div_ceil(1000)
-                ),
-                None => "ordered: a train without contact may go on until its permission lapses"
-                    .to_owned(),
-            },
+            _ => {
+                let limit = match self.max_lifetime_ms {
+                    Some(it) => format!("for {} s after the order", it.div_ceil(1000)),
+                    None => "until its permission lapses".to_owned(),
+                };
+                let exception = match self.has_neighbours {
+                    true => ", or without limit once its front is in another area",
+                    false => "",
+                };
+                format!("ordered: a train without contact may go on {limit}{exception}")
+            }
         }
     }
 

@@ -4,7 +4,9 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::NonEmptyStringValueParser;
-use vumara_layout::{BlockId, Layout, Origin, Point, Route, normalize_name};
+use vumara_layout::{
+    BlockId, Layout, Origin, Point, Route, Succession, list_successors, normalize_name,
+};
 
 /// The union of all selectors.
 #[derive(Clone, Default, clap::Args)]
@@ -31,6 +33,8 @@ pub struct Selection {
 pub struct AreaScope {
     /// This area's segments of the routes that pass through several.
     pub crossing_routes: Vec<Route>,
+    /// Those of the area's changes, since no change updates `crossing_routes`.
+    pub successions: Vec<Succession>,
     /// The origin to which rectangles refer.
     pub map_origin: Option<Origin>,
 }
@@ -50,6 +54,14 @@ impl Selection {
         }
     }
 
+    /// Replaces the successions through which the routes of a network are followed, if it has any.
+    pub fn update_successions(&mut self, list: impl Fn() -> Result<Vec<Succession>>) -> Result<()> {
+        if let Some(scope) = (self.scope.as_mut()).filter(|it| !it.crossing_routes.is_empty()) {
+            scope.successions = list()?;
+        }
+        Ok(())
+    }
+
     pub fn has_routes(&self) -> bool {
         !self.route.is_empty()
     }
@@ -63,7 +75,8 @@ impl Selection {
     pub fn list_concerns(&self, layout: &Layout) -> Vec<bool> {
         let mut concerns = Vec::from_iter(self.match_selectors(layout).map(|it| it.is_ok()));
         for (is_concerned, name) in concerns[self.names.len()..].iter_mut().zip(&self.route) {
-            *is_concerned = self.find_route(layout, name).is_some();
+            let is_removed = self.match_route(layout, name).is_ok_and(|it| it.is_empty());
+            *is_concerned = self.find_route(layout, name).is_some() && !is_removed;
         }
         concerns
     }
@@ -121,13 +134,16 @@ impl Selection {
     fn match_route(&self, layout: &Layout, name: &str) -> Result<Vec<BlockId>> {
         let route = (self.find_route(layout, name))
             .with_context(|| format!("--route {name:?} is not the name of a declared route"))?;
-        let find_live_block = |&segment| {
+        let find_block = |&segment| {
             (layout.contains_segment(segment))
                 .then(|| layout.segment_block(segment))
-                .filter(|&block| !layout.is_retired(block))
-                .with_context(|| format!("--route {name:?} has track that a change has replaced"))
+                .with_context(|| format!("--route {name:?} has track that the layout lacks"))
         };
-        route.segments.iter().map(find_live_block).collect()
+        let blocks = (route.segments.iter().map(find_block)).collect::<Result<Vec<_>>>()?;
+        let successions = self.scope.as_ref().map_or(&[][..], |it| &it.successions);
+        Ok(list_successors(&blocks, successions, |it| {
+            layout.is_retired(it)
+        }))
     }
 
     /// Converts a position in `layout` to the coordinates of the rectangles.

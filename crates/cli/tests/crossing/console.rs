@@ -13,11 +13,11 @@ use crate::network::{RunningNetwork, create_line};
 use crate::support::{BINARY, assert_refused, run_vumara, wait_until};
 use crate::train::Train;
 
-const AREAS: [u32; 9] = [0, 0, 0, 1, 1, 1, 2, 2, 2];
+pub const AREAS: [u32; 9] = [0, 0, 0, 1, 1, 1, 2, 2, 2];
 
 /// A dispatcher's home area, and its index there.
 #[derive(Clone, Copy)]
-struct Console<'a>(&'a RunningNetwork, u32, u32);
+pub struct Console<'a>(pub &'a RunningNetwork, pub u32, pub u32);
 
 impl Console<'_> {
     fn build_arguments(self, arguments: &str) -> Vec<String> {
@@ -33,7 +33,7 @@ impl Console<'_> {
     }
 
     #[track_caller]
-    fn run_text(self, arguments: &str, expected_code: i32) -> String {
+    pub fn run_text(self, arguments: &str, expected_code: i32) -> String {
         let output = run_vumara(self.0.directory.path(), self.build_arguments(arguments));
         let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         assert_eq!(output.status.code(), Some(expected_code), "{text}");
@@ -43,7 +43,7 @@ impl Console<'_> {
 
     /// Checks the exit status and each area's status, and returns the JSON output.
     #[track_caller]
-    fn run_json(self, arguments: &str, expected_code: i32, expected_statuses: &str) -> Value {
+    pub fn run_json(self, arguments: &str, expected_code: i32, expected_statuses: &str) -> Value {
         let text = self.run_text(&format!("--json {arguments}"), expected_code);
         let document: Value = serde_json::from_str(&text).unwrap();
         let areas = document["areas"].as_array().unwrap().iter();
@@ -52,7 +52,7 @@ impl Console<'_> {
         document
     }
 
-    fn count_restrictions(self) -> Vec<usize> {
+    pub fn count_restrictions(self) -> Vec<usize> {
         let document: Value = serde_json::from_str(&self.run_text("--json list", 0)).unwrap();
         let count = |area: &Value| {
             area["results"][0]["serials"]
@@ -63,7 +63,7 @@ impl Console<'_> {
     }
 }
 
-fn find_pasted_arguments<'a>(text: &'a str, subcommand: &str) -> &'a str {
+pub fn find_pasted_arguments<'a>(text: &'a str, subcommand: &str) -> &'a str {
     let start = text
         .find(&format!("vumara dispatch {subcommand}"))
         .expect(text);

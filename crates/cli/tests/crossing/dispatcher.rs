@@ -1,10 +1,12 @@
 //! `NetworkDispatcherClient` on a line of three areas.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use vumara_authority::{Command, Restriction, RestrictionId, TrainId};
 use vumara_client::AreaStatus::{self, *};
 use vumara_client::{AreaResults, NetworkDispatcherClient};
+use vumara_layout::AreaId;
 
 use crate::network::{RunningNetwork, create_line};
 use crate::support::TIMEOUT;
@@ -12,13 +14,17 @@ use crate::train::Train;
 
 const ID: RestrictionId = RestrictionId(1);
 
-fn create_dispatcher(network: &RunningNetwork, area: usize, index: u32) -> NetworkDispatcherClient {
+pub fn create_dispatcher(
+    network: &RunningNetwork,
+    area: usize,
+    index: u32,
+) -> NetworkDispatcherClient {
     let key_file = network.directories[area].get_dispatcher_key_file(index);
     let keys = network.config.read_dispatcher_keys(&key_file).unwrap();
     NetworkDispatcherClient::new(&network.config, keys)
 }
 
-fn list_statuses(results: &AreaResults) -> Vec<AreaStatus> {
+pub fn list_statuses(results: &AreaResults) -> Vec<AreaStatus> {
     results.values().map(|it| it.status).collect()
 }
 
@@ -55,7 +61,23 @@ fn orders_about_a_train_state_whether_they_cover_it() {
         assert!(!removal.is_train_covered);
     }
     let removal = first.begin_removal(RestrictionId(2), TrainId(1), TIMEOUT);
-    assert_eq!(list_statuses(&removal.areas)[1], NotConcerned);
+    assert_eq!(list_statuses(&removal.areas)[1], Applied);
+    assert!(!removal.is_train_covered);
+
+    // A standby fences `first`, whose queries must not take the session back.
+    let mut standby = create_dispatcher(&network, 0, 0);
+    let query = BTreeMap::from([(AreaId(0), Command::ShowRestriction { id: ID })]);
+    standby.send_commands(&query, TIMEOUT);
+    for (expected, timeout_s) in [(Unknown, 10), (NotSent, 2)] {
+        let results = first.send_commands(&query, Duration::from_secs(timeout_s));
+        assert_eq!(list_statuses(&results), [expected]);
+    }
+    for (id, dispatcher) in [(3, &mut standby), (4, &mut first)] {
+        let (id, restriction) = (RestrictionId(id), Restriction::StopAll);
+        let stop = BTreeMap::from([(AreaId(0), Command::Impose { id, restriction })]);
+        let results = dispatcher.send_commands(&stop, TIMEOUT);
+        assert_eq!(list_statuses(&results), [Applied]);
+    }
 }
 
 #[test]

@@ -3,12 +3,14 @@
 mod audit;
 mod changes;
 mod console;
+mod coverage;
 mod dispatcher;
 mod failures;
 #[path = "../support/follower.rs"]
 mod follower;
 mod lost_release;
 mod network;
+mod orders;
 mod recovery;
 mod routes;
 mod stops;

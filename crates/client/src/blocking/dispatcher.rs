@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use vumara_authority::{Command, CommandReply, Detection, Encoding};
+use vumara_authority::{
+    Command, CommandRefusal, CommandReply, Detection, Encoding, TrainDetails, TrainId,
+};
 use vumara_change::{ClusterCommand, ClusterReply, Link};
 use vumara_protocol::{DeviceKeys, SignedStatement};
 
@@ -69,7 +71,8 @@ impl DispatcherClient {
 
     /// Sends `command` and waits for its reply. After a timeout the command may still take effect,
     /// and no other can be sent until [`Self::resume_command`] has returned its reply. After
-    /// [`ClientError::Recovered`] there is none.
+    /// [`ClientError::Recovered`] there is none. A restriction that a recovery abandons during this
+    /// call is imposed in the new epoch.
     ///
     /// While the client [is warming up](crate::Client::is_warming_up), a query that shows a block as
     /// `Unknown`, or a closure as not in force, is repeated until the sensors have had time to report.
@@ -90,7 +93,62 @@ impl DispatcherClient {
     ) -> Result<Certified<CommandReply>, ClientError> {
         let (ticket, deadline) = self.queue_command(command, timeout)?;
         self.early_query = None;
-        self.wait_for_reply(ticket, deadline, timeout)
+        self.complete_command(command, ticket, deadline, timeout)
+    }
+
+    /// Reads the state of `train`, and whether its path is confirmed: a recovery that loses answers
+    /// can restore one that the train has left. Returns `None` if the cluster has no such train.
+    pub fn read_train_holding(
+        &mut self,
+        train: TrainId,
+        timeout: Duration,
+    ) -> Result<Option<(TrainDetails, bool)>, ClientError> {
+        loop {
+            // Replicas of 0.4.0 lack `ShowTrainHolding`, which only a recovered cluster needs.
+            let query = match self.get_epoch() {
+                0 => Command::ShowTrainDetails { train },
+                _ => Command::ShowTrainHolding { train },
+            };
+            return Ok(match self.send_command_once(&query, timeout)?.reply {
+                CommandReply::TrainDetails(_) if self.get_epoch() > 0 => continue,
+                CommandReply::TrainDetails(details) => Some((details, true)),
+                CommandReply::TrainHolding {
+                    details,
+                    is_confirmed,
+                } => Some((details, is_confirmed)),
+                _ => None,
+            });
+        }
+    }
+
+    /// Returns whether a certified answer has shown that another process has fenced this one.
+    pub(crate) fn is_taken_over(&self) -> bool {
+        self.driver.client.is_dispatcher_taken_over(self.dispatcher)
+    }
+
+    /// Waits for the reply to `ticket`. A client whose connections have ended unnoticed learns of a
+    /// recovery only by `command`, so it repeats a restriction, which its identifier makes idempotent.
+    fn complete_command(
+        &mut self,
+        command: &Command,
+        ticket: Ticket,
+        deadline: Micros,
+        timeout: Duration,
+    ) -> Result<Certified<CommandReply>, ClientError> {
+        match (self.wait_for_reply(ticket, deadline, timeout), command) {
+            (
+                Err(error @ ClientError::Recovered { .. }),
+                Command::Impose { .. } | Command::ImposeWithReason { .. },
+            ) => {
+                let answer = self.send_command_once(command, timeout)?;
+                match answer.reply {
+                    // The abandoned command may be the cause.
+                    CommandReply::Refused(CommandRefusal::IdentifierInUse) => Err(error),
+                    _ => Ok(answer),
+                }
+            }
+            (result, _) => result,
+        }
     }
 
     /// An idle client first replaces the connections that have ended. It thereby adopts a recovery that
@@ -127,7 +185,7 @@ impl DispatcherClient {
             let is_early_query =
                 client.is_warming_up(now) && now < called_us + client.get_heights().span_us;
             console.early_query = is_early_query.then(|| (command.clone(), called_us));
-            console.wait_for_reply(ticket, deadline, timeout)
+            console.complete_command(command, ticket, deadline, timeout)
         };
         self.repeat_while_warming_up(timeout, send, may_lack_reports)
     }

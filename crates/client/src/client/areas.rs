@@ -8,6 +8,12 @@ use super::Client;
 use crate::{DeviceHandle, GroupId, Micros, Ticket, TrainHandle};
 
 impl Client {
+    pub(crate) fn is_dispatcher_taken_over(&self, dispatcher: crate::DispatcherHandle) -> bool {
+        self.dispatchers[dispatcher.0 as usize]
+            .session
+            .is_taken_over
+    }
+
     pub(crate) fn has_device(&self, device: DeviceId) -> bool {
         self.handles.find_handle(device).is_some()
     }

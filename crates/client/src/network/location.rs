@@ -19,13 +19,17 @@ struct Run<'a> {
     cluster_id: ClusterId,
     entry: Option<&'a Border>,
     exit: Option<&'a Border>,
+    /// Whether it may be the block that a client keeps for a stop.
+    is_only_block: bool,
 }
 
 /// Returns whether `holdings` have a whole path: one that is connected, and has a border at neither end.
 ///
 /// A path that ends at a border proves nothing, even if the area beyond it shows no block: the train
 /// may have passed through that area, with its release still undelivered. One that starts at a border
-/// may be a provisional part, which the train gives back without stopping.
+/// may be a provisional part, which the train gives back without stopping. Nor does an area's only
+/// block prove where a path starts: a client keeps one for a stop wherever the train is, and its
+/// release can be lost too. `holdings` must omit paths that a recovery may have restored.
 pub fn is_train_confined(holdings: &[Holding<'_>]) -> bool {
     let mut runs = Vec::new();
     for holding in holdings {
@@ -39,6 +43,7 @@ pub fn is_train_confined(holdings: &[Holding<'_>]) -> bool {
             cluster_id: holding.cluster_id,
             entry: layout.boundary_border(layout.segment_entry(part[0])),
             exit: find_exit(part[part.len() - 1]),
+            is_only_block: path.len() == 1,
         }));
     }
     let find_successor = |run: &&Run<'_>| {
@@ -49,7 +54,10 @@ pub fn is_train_confined(holdings: &[Holding<'_>]) -> bool {
                     .is_some_and(|it| it.name == exit.name && it.cluster_id == run.cluster_id.0)
         })
     };
-    (runs.iter().filter(|run| run.entry.is_none())).any(|rear| {
+    (runs
+        .iter()
+        .filter(|run| run.entry.is_none() && !run.is_only_block))
+    .any(|rear| {
         (std::iter::successors(Some(rear), find_successor).take(runs.len()))
             .any(|run| run.exit.is_none())
     })
@@ -71,17 +79,19 @@ mod tests {
             });
         let assignment = Assignment::from_lists(&line, &areas).unwrap();
         let network = line.partition(&assignment).unwrap().network;
-        let cases: [([&[u32]; 3], bool); 10] = [
+        let cases: [([&[u32]; 3], bool); 12] = [
             ([&[], &[], &[]], false),
-            ([&[0], &[], &[]], true),
-            ([&[], &[2], &[]], true),
+            ([&[0], &[], &[]], false),
+            ([&[], &[2], &[]], false),
+            ([&[0, 2], &[0], &[]], true),
             ([&[0, 2], &[], &[]], false),
             ([&[], &[0, 2], &[]], false),
-            ([&[2], &[0, 2], &[]], true),
+            ([&[2], &[0, 2], &[]], false),
+            ([&[0, 2], &[0, 2], &[]], true),
             ([&[3], &[3, 1], &[]], true),
-            ([&[2], &[0, 2, 4], &[0]], true),
-            ([&[2], &[], &[0]], false),
-            ([&[0], &[100], &[]], false),
+            ([&[0, 2], &[0, 2, 4], &[0]], true),
+            ([&[0, 2], &[], &[0]], false),
+            ([&[0, 2], &[0, 100], &[]], false),
         ];
         for (segments, expected) in cases {
             let paths = segments.map(|it| Vec::from_iter(it.iter().copied().map(SegmentId)));

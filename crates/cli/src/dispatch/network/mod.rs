@@ -1,7 +1,13 @@
 //! `vumara dispatch` for a network. Each area has its own thread, and its own result.
+//!
+//! An order takes up to three rounds: the check of a `lift` without serials, the order itself, and
+//! what follows in one area from the results of the others.
 
 mod area;
+mod borders;
 mod files;
+mod lift;
+mod replacement;
 mod report;
 mod resolution;
 mod summary;
@@ -13,14 +19,16 @@ use std::sync::mpsc;
 use std::thread;
 
 use anyhow::{Result, bail, ensure};
-use vumara_client::Micros;
+use vumara_client::{AreaStatus, Micros};
 use vumara_config::NetworkListing;
 use vumara_layout::{NetworkRoute, Route, escape_invisible};
+use vumara_service::raise_open_file_limit;
 
-use self::area::{AreaSelection, serve_area};
+use self::area::{AreaSelection, AreaTask};
 use self::files::{AreaFiles, load_areas};
+use self::report::AreaReport;
 use self::resolution::Resolution;
-use self::summary::Summary;
+use self::summary::{Summary, is_confined};
 use super::action::{Action, DeviceArgument, check_serial_count};
 use super::order::RANDOM_IDS;
 use super::selection::{AreaScope, Selection};
@@ -40,6 +48,8 @@ pub fn run(
     listing: &NetworkListing,
     started_us: Micros,
 ) -> Result<ExitCode> {
+    // Each area takes 9 descriptors. One that lacks them reports that, and delays no other.
+    _ = raise_open_file_limit();
     let mut action = arguments.action.clone();
     if let Some(options) = action.get_options_mut().filter(|it| it.id.is_none()) {
         (options.id, options.is_id_random) = (Some(rand::random_range(RANDOM_IDS)), true);
@@ -52,19 +62,19 @@ pub fn run(
     };
     areas.retain(|it| arguments.area.is_empty() || arguments.area.contains(&it.entry.name));
     check_arguments(arguments, listing, &areas)?;
-    let areas = Vec::from_iter(
-        areas
-            .into_iter()
-            .map(|it| (selections[it.index].take(), it)),
-    );
+    let mut tasks = Vec::from_iter(areas.into_iter().map(|files| {
+        let selection = selections[files.index].take();
+        AreaTask::new(files, selection)
+    }));
     let mut selector_errors = selection.map_or_else(Vec::new, |it| it.list_errors());
     // With `--area`, a selector of another area is no error, so that one command line serves all.
-    let stored_matches = (areas.iter().flat_map(|it| &it.0)).chain(selections.iter().flatten());
+    let stored_matches =
+        (tasks.iter().flat_map(|it| &it.selection)).chain(selections.iter().flatten());
     let order = NetworkOrder {
         resolution: Resolution::new(
             selector_errors.len(),
             stored_matches.map(|it| &it.matches[..]),
-            areas.len(),
+            tasks.len(),
         ),
         arguments,
         action,
@@ -73,27 +83,20 @@ pub fn run(
     let certificate_file = arguments.create_certificate_file()?;
 
     // Only this thread prints, so that a blocked or closed pipe delays no command.
-    let (mut reports, mut print_result) = (Vec::new(), Ok(()));
+    let mut print_result = Ok(());
     let mut print_text = |text: String| {
         if print_result.is_ok() {
             print_result = io::stdout().write_all(text.as_bytes());
         }
     };
-    thread::scope(|scope| {
-        let (sender, receiver) = mpsc::channel();
-        for (selection, files) in areas {
-            let (sender, order) = (sender.clone(), &order);
-            scope.spawn(move || _ = sender.send(serve_area(order, files, selection)));
+    let mut print_report = |report: &mut AreaReport<'_>| {
+        if !arguments.json {
+            print_text(report.format_new_text());
         }
-        drop(sender);
-        for report in receiver {
-            if !arguments.json {
-                print_text(report.format_text());
-            }
-            reports.push(report);
-        }
-    });
-    reports.sort_by_key(|report| report.index);
+    };
+    let lift_refusal = execute_order(&order, &mut tasks, &mut print_report)?;
+    let mut reports = Vec::from_iter(tasks.into_iter().map(AreaTask::into_report));
+    reports.iter_mut().for_each(print_report);
     if let Some(index) = order.resolution.find_unmatched_index() {
         let unanswered = reports.iter().filter(|it| it.error.is_some());
         bail!(
@@ -102,7 +105,8 @@ pub fn run(
             Vec::from_iter(unanswered.map(|it| &it.entry.name))
         );
     }
-    let summary = Summary::new(listing, &order.action, &mut reports);
+    let mut summary = Summary::new(listing, arguments, &order.action, &mut reports);
+    summary.lines.extend(lift_refusal);
     print_text(match arguments.json {
         true => format_json(&summary.to_json(&reports))?,
         false => (summary.lines.iter())
@@ -113,6 +117,78 @@ pub fn run(
     arguments.save_certificates(certificate_file, &certificates)?;
     check_print_result(print_result)?;
     Ok(summary.status.to_exit_code())
+}
+
+/// Returns why a `lift` was refused, if it is ambiguous.
+fn execute_order<'a>(
+    order: &NetworkOrder<'_>,
+    tasks: &mut [AreaTask<'a>],
+    print_report: &mut impl FnMut(&mut AreaReport<'a>),
+) -> Result<Option<String>> {
+    let ids = lift::list_ids_without_area(&order.action);
+    if !ids.is_empty() && tasks.iter().filter(|it| it.report.has_keys).count() > 1 {
+        run_round(tasks, |_| {}, |it| it.read_lifted_restrictions(order, &ids));
+        if let Some(refusal) = lift::refuse_if_ambiguous(tasks) {
+            return Ok(Some(refusal));
+        }
+    }
+    let print_if_valid = |report: &mut AreaReport<'a>| {
+        if !report.has_invalid_arguments {
+            print_report(report);
+        }
+    };
+    run_round(tasks, print_if_valid, |it| it.execute_order(order));
+
+    let reports = Vec::from_iter(tasks.iter().map(|it| &it.report));
+    let mut concerned = (reports.iter()).filter(|it| it.status != AreaStatus::NotConcerned);
+    if concerned.clone().all(|it| it.has_invalid_arguments)
+        && let Some(error) = concerned.find_map(|it| it.error.as_ref())
+    {
+        bail!("{error}");
+    }
+    let applied = reports.iter().filter(|it| it.status == AreaStatus::Applied);
+    let applied_clusters = Vec::from_iter(applied.map(|it| it.entry.cluster_id.0));
+    match &order.action {
+        Action::BeginRemoval(train) if !is_confined(reports.into_iter()) => {
+            run_round(tasks, print_report, |it| it.bar_entry(order, train.to_id()));
+        }
+        Action::Stop(_) | Action::StopAll(_) | Action::LimitSpeed { .. } => {
+            let find_trains =
+                |it: &mut AreaTask<'_>| it.find_border_trains(order, &applied_clusters);
+            run_round(tasks, print_report, find_trains);
+        }
+        action if !applied_clusters.is_empty() => {
+            if let Some(replacement) = replacement::Replacement::from_action(action) {
+                run_round(tasks, print_report, |it| {
+                    it.withdraw_replaced(order, replacement)
+                });
+            }
+        }
+        _ => {}
+    }
+    Ok(None)
+}
+
+/// Runs `execute` for all areas at once, and passes each report to `handle_report` when it is ready.
+fn run_round<'a>(
+    tasks: &mut [AreaTask<'a>],
+    mut handle_report: impl FnMut(&mut AreaReport<'a>),
+    execute: impl Fn(&mut AreaTask<'a>) -> Result<()> + Sync,
+) {
+    thread::scope(|scope| {
+        let (sender, receiver) = mpsc::channel();
+        for task in tasks {
+            let (sender, execute) = (sender.clone(), &execute);
+            scope.spawn(move || {
+                if let Err(error) = execute(task) {
+                    task.report.fail(AreaStatus::NotSent, &error);
+                }
+                _ = sender.send(&mut task.report);
+            });
+        }
+        drop(sender);
+        receiver.into_iter().for_each(&mut handle_report);
+    });
 }
 
 fn check_arguments(
@@ -165,7 +241,13 @@ fn select_in_areas(
             let (name, segments) = (name.clone(), Vec::from_iter(segments.map(|it| it.segment)));
             (!segments.is_empty()).then_some(Route { name, segments })
         };
+        let known = areas[index]
+            .known
+            .as_ref()
+            .ok()
+            .filter(|_| !routes.is_empty());
         let selection = selection.with_scope(AreaScope {
+            successions: (known.and_then(|it| it.list_successions().ok())).unwrap_or_default(),
             crossing_routes: routes.iter().filter_map(convert_route).collect(),
             map_origin,
         });

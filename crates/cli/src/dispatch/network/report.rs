@@ -1,20 +1,27 @@
 //! What an order has achieved in one area.
 
+use std::collections::BTreeSet;
+use std::mem;
 use std::sync::Arc;
 
 use serde_json::{Value, json};
-use vumara_authority::{DispatcherId, RestrictionId, Serial, TrainDetails};
+use vumara_authority::{
+    DispatcherId, RestrictionDetails, RestrictionId, Serial, TrainDetails, TrainId,
+};
 use vumara_client::AreaStatus;
 use vumara_config::AreaEntry;
 use vumara_layout::{Layout, escape_invisible};
 use vumara_protocol::AnswerCertificate;
 
+use super::files::AreaFiles;
 use crate::dispatch::blocks::list_held_blocks;
 
 /// A train's state in one area, and the layout to which it refers.
 pub struct TrainLocation {
     pub details: TrainDetails,
     pub layout: Arc<Layout>,
+    /// False if a recovery may have restored a path that the train has left.
+    pub is_confirmed: bool,
 }
 
 impl TrainLocation {
@@ -25,8 +32,6 @@ impl TrainLocation {
 }
 
 pub struct AreaReport<'a> {
-    /// The index in the network file.
-    pub index: usize,
     pub entry: &'a AreaEntry,
     pub status: AreaStatus,
     pub has_keys: bool,
@@ -45,20 +50,61 @@ pub struct AreaReport<'a> {
     pub found_ids: Vec<u32>,
     pub location: Option<TrainLocation>,
     pub certificates: Vec<AnswerCertificate>,
+    /// What a `lift` without serials would end here.
+    pub lift_candidates: Vec<RestrictionDetails>,
+    /// The restricted trains whose held path ends at a border, each with the cluster beyond it.
+    /// An error if they cannot be read.
+    pub border_trains: Result<Vec<(TrainId, [u8; 16])>, String>,
+    /// The newest layout that the order has loaded.
+    pub layout: Option<Arc<Layout>>,
+    /// Whether `error` is about the arguments, so that a repetition cannot succeed.
+    pub has_invalid_arguments: bool,
+    /// Whether the dispatcher that the order revokes is a guest here.
+    pub is_revoked_guest: bool,
+    printed_lines: Vec<String>,
 }
 
-impl AreaReport<'_> {
+impl<'a> AreaReport<'a> {
+    pub fn new(files: &AreaFiles<'a>) -> Self {
+        let credentials = files.credentials.as_ref();
+        Self {
+            entry: files.entry,
+            status: AreaStatus::NotConcerned,
+            has_keys: credentials.is_some(),
+            is_guest: credentials.is_some_and(|it| it.is_guest),
+            dispatcher: credentials.and_then(|it| it.dispatcher),
+            text: String::new(),
+            document: json!({"results": []}),
+            notes: Vec::new(),
+            error: None,
+            restrictions: Vec::new(),
+            found_ids: Vec::new(),
+            location: None,
+            certificates: Vec::new(),
+            lift_candidates: Vec::new(),
+            border_trains: Ok(Vec::new()),
+            layout: None,
+            has_invalid_arguments: false,
+            is_revoked_guest: false,
+            printed_lines: Vec::new(),
+        }
+    }
+
     pub fn fail(&mut self, status: AreaStatus, error: &anyhow::Error) {
         (self.status, self.error) = (status, Some(format!("{error:#}")));
     }
 
-    /// Returns the area's section. The summary covers the areas that have none.
-    pub fn format_text(&self) -> String {
-        let lines = Vec::from_iter(
-            (self.text.lines())
-                .chain(self.error.as_deref())
-                .chain(self.notes.iter().map(String::as_str)),
+    /// Returns the area's section, without the lines of an earlier call. The summary covers the areas
+    /// that have none.
+    pub fn format_new_text(&mut self) -> String {
+        let all_lines = Vec::from_iter(
+            (self.text.lines().map(str::to_owned))
+                .chain(self.error.clone())
+                .chain(self.notes.clone()),
         );
+        let printed_lines = BTreeSet::from_iter(mem::replace(&mut self.printed_lines, all_lines));
+        let lines =
+            Vec::from_iter((self.printed_lines.iter()).filter(|it| !printed_lines.contains(*it)));
         if lines.is_empty() {
             return String::new();
         }

@@ -5,15 +5,18 @@ use std::collections::BTreeSet;
 use serde_json::{Value, json};
 use vumara_client::{AreaStatus, Holding, is_train_confined};
 use vumara_config::NetworkListing;
+use vumara_protocol::ClusterId;
 
+use super::replacement::Replacement;
 use super::report::AreaReport;
 use crate::console::Status;
+use crate::dispatch::Arguments;
 use crate::dispatch::action::{Action, DeviceArgument};
 
 pub struct Summary {
     pub status: Status,
     pub lines: Vec<String>,
-    /// For an order about a train: whether it is in effect wherever the train holds blocks.
+    /// For a stop, a speed limit or a removal: whether it provably reaches each train that it concerns.
     is_train_covered: Option<bool>,
     /// The first identifier of a restriction.
     id: Option<u32>,
@@ -42,18 +45,39 @@ fn find_ordered_train(action: &Action) -> Option<u32> {
     }
 }
 
-fn is_confined(reports: &[AreaReport<'_>], is_counted: impl Fn(&AreaReport) -> bool) -> bool {
-    let holdings = reports
-        .iter()
-        .filter(|it| is_counted(it))
-        .filter_map(|report| {
-            report.location.as_ref().map(|location| Holding {
-                cluster_id: report.entry.cluster_id,
-                layout: &location.layout,
-                path: &location.details.record.path,
-            })
-        });
+/// Returns whether the locations of `reports` prove that the train is in no other area.
+pub fn is_confined<'a, 'b: 'a>(reports: impl Iterator<Item = &'a AreaReport<'b>>) -> bool {
+    let holdings = reports.filter_map(|report| {
+        let location = report.location.as_ref().filter(|it| it.is_confirmed)?;
+        Some(Holding {
+            cluster_id: report.entry.cluster_id,
+            layout: &location.layout,
+            path: &location.details.record.path,
+        })
+    });
     is_train_confined(&Vec::from_iter(holdings))
+}
+
+fn find_area_name(listing: &NetworkListing, cluster_id: [u8; 16]) -> Option<&str> {
+    let area = (listing.areas.iter()).find(|it| it.cluster_id.0 == cluster_id)?;
+    Some(&area.name)
+}
+
+fn format_area_name(listing: &NetworkListing, cluster_id: [u8; 16]) -> String {
+    let describe_cluster = || format!("the area with cluster_id={}", ClusterId(cluster_id));
+    find_area_name(listing, cluster_id).map_or_else(describe_cluster, str::to_owned)
+}
+
+/// Returns the clusters beyond the borders of the layout of `report`, if it has one.
+fn list_neighbours(report: &AreaReport<'_>) -> Option<BTreeSet<[u8; 16]>> {
+    let borders = report.layout.as_ref()?.borders();
+    Some(borders.map(|it| it.1.cluster_id).collect())
+}
+
+/// Returns the clusters that a border leads to, and that the network file lacks.
+fn list_unlisted_areas(listing: &NetworkListing, reports: &[AreaReport<'_>]) -> BTreeSet<[u8; 16]> {
+    let neighbours = reports.iter().filter_map(list_neighbours).flatten();
+    (neighbours.filter(|&it| find_area_name(listing, it).is_none())).collect()
 }
 
 /// Returns the arguments that lift the restrictions of `reports`, if there are any.
@@ -78,7 +102,12 @@ fn format_lift_arguments(reports: &[AreaReport<'_>]) -> Option<String> {
 impl Summary {
     /// `reports` are those of the addressed areas. An area without keys in which `action` can have no
     /// object becomes not concerned.
-    pub fn new(listing: &NetworkListing, action: &Action, reports: &mut [AreaReport<'_>]) -> Self {
+    pub fn new(
+        listing: &NetworkListing,
+        arguments: &Arguments,
+        action: &Action,
+        reports: &mut [AreaReport<'_>],
+    ) -> Self {
         let mut summary = Self {
             status: Status::Applied,
             lines: Vec::new(),
@@ -88,9 +117,37 @@ impl Summary {
         };
         let lacks_keys = |it: &AreaReport| !it.has_keys && it.status == AreaStatus::NotAuthorized;
         let mut are_keys_optional = is_query(action) || matches!(action, Action::Reinstate(_));
+        let unlisted_areas = list_unlisted_areas(listing, reports);
+        let mut needs_all_areas = matches!(action, Action::StopAll(_))
+            || action.to_selection().is_some_and(|it| it.has_patterns());
         if let Some(train) = find_ordered_train(action) {
-            are_keys_optional = is_confined(reports, |_| true);
-            summary.describe_train(train, listing.areas.len(), reports);
+            are_keys_optional = is_confined(reports.iter());
+            needs_all_areas = !are_keys_optional;
+            let has_all_areas = reports.len() == listing.areas.len() && unlisted_areas.is_empty();
+            summary.describe_train(action, train, has_all_areas, reports);
+        }
+        if let Action::Stop(_) | Action::StopAll(_) | Action::LimitSpeed { .. } = action {
+            summary.add_border_trains(listing, reports);
+        }
+        if needs_all_areas && arguments.area.is_empty() {
+            for cluster_id in unlisted_areas {
+                summary.status = Status::NotAuthorized;
+                summary.lines.push(format!(
+                    "INCOMPLETE: a border leads to {}, which {} lacks, so nothing was sent there.",
+                    format_area_name(listing, cluster_id),
+                    listing.path.display()
+                ));
+            }
+        }
+        if Replacement::from_action(action).is_some()
+            && reports.iter().any(|it| it.status == AreaStatus::Applied)
+        {
+            let names = list_names(reports, |it| !it.has_keys);
+            summary.lines.extend(names.map(|it| {
+                format!(
+                    "Not asked, for lack of keys: {it}. An earlier one for this train stays there."
+                )
+            }));
         }
         if are_keys_optional {
             let names = list_names(reports, lacks_keys);
@@ -109,26 +166,74 @@ impl Summary {
         summary
     }
 
-    fn describe_train(&mut self, train: u32, area_count: usize, reports: &[AreaReport<'_>]) {
-        let is_applied = |it: &AreaReport| it.status == AreaStatus::Applied;
-        let is_settled = |it: &&AreaReport| it.status <= AreaStatus::Applied;
-        let is_covered = is_confined(reports, is_applied)
-            || (reports.iter().filter(is_settled).count() == area_count);
-        let holdings = Vec::from_iter(reports.iter().filter_map(|report| {
-            let names = report.location.as_ref()?.list_block_names();
-            (!names.is_empty()).then(|| format!("{} in {}", names.join(" "), report.entry.name))
-        }));
-        let position = match holdings.is_empty() {
-            true => "no block in the areas that answered".to_owned(),
-            false => holdings.join(", and "),
+    fn describe_train(
+        &mut self,
+        action: &Action,
+        train: u32,
+        has_all_areas: bool,
+        reports: &[AreaReport<'_>],
+    ) {
+        let applied = reports.iter().filter(|it| it.status == AreaStatus::Applied);
+        // After a removal's wait the train has no permission, and so cannot enter a further area.
+        let is_at_rest =
+            matches!(action, Action::CompleteRemoval(_)) && applied.clone().count() > 0;
+        let is_settled = |it: &AreaReport| match it.status {
+            _ if it.location.is_none() => false,
+            AreaStatus::NotConcerned => is_at_rest,
+            status => status == AreaStatus::Applied,
         };
-        self.lines.push(format!("Train {train} held {position}."));
+        let is_covered = is_confined(applied) || (has_all_areas && reports.iter().all(is_settled));
+        let holdings = Vec::from_iter(reports.iter().filter_map(|report| {
+            let location = report.location.as_ref()?;
+            let (names, area) = (location.list_block_names().join(" "), &report.entry.name);
+            (!names.is_empty()).then(|| match location.is_confirmed {
+                true => format!("{names} in {area}"),
+                false => format!("{names} in {area}, by the records from before a recovery"),
+            })
+        }));
+        self.lines
+            .push(match list_names(reports, |it| it.location.is_some()) {
+                None => format!("No area has stated what train {train} holds."),
+                Some(names) if holdings.is_empty() => {
+                    format!("Train {train} held no block in {names}.")
+                }
+                Some(_) => format!("Train {train} held {}.", holdings.join(", and ")),
+            });
         self.lines.push(match is_covered {
             true => "The order is in effect wherever it held blocks.".to_owned(),
             false => "NOT COVERED: it is, or may be, in an area where the order is not in effect."
                 .to_owned(),
         });
         self.is_train_covered = Some(is_covered);
+    }
+
+    /// A train whose path ends at a border is covered only if the order applies to it beyond that too.
+    fn add_border_trains(&mut self, listing: &NetworkListing, reports: &[AreaReport<'_>]) {
+        let is_restricted_in = |train, cluster_id| {
+            (reports
+                .iter()
+                .filter(|it| it.entry.cluster_id.0 == cluster_id))
+            .flat_map(|it| it.border_trains.iter().flatten())
+            .any(|it| it.0 == train)
+        };
+        let line_count = self.lines.len();
+        for report in reports {
+            let area = &report.entry.name;
+            let trains = report.border_trains.as_deref().unwrap_or_else(|error| {
+                (self.lines).push(format!(
+                    "NOT COVERED: the trains at the borders of {area} are unknown: {error}"
+                ));
+                &[]
+            });
+            for &(train, cluster_id) in trains.iter().filter(|it| !is_restricted_in(it.0, it.1)) {
+                self.lines.push(format!(
+                    "NOT COVERED: the front of train {index} may be in {}, where it needs no contact with {area}. To stop it: vumara dispatch stop-train {index}",
+                    format_area_name(listing, cluster_id),
+                    index = train.0
+                ));
+            }
+        }
+        self.is_train_covered = (self.lines.len() > line_count).then_some(false);
     }
 
     fn add_statuses(&mut self, action: &Action, reports: &[AreaReport<'_>]) {
@@ -148,6 +253,9 @@ impl Summary {
                 let advice = match action {
                     Action::Lift { .. } => {
                         "The owner, or two dispatchers there, must lift it.".to_owned()
+                    }
+                    _ if Replacement::from_action(action).is_some() => {
+                        "The dispatchers there must act, limited to their --area.".to_owned()
                     }
                     _ => format!(
                         "The dispatchers there must run this command{id_option}, limited to their --area."
@@ -205,6 +313,10 @@ impl Summary {
             Action::CompleteRemoval(_) | Action::Reinstate(_) => {
                 vec!["no area that was asked is removing the train".to_owned()]
             }
+            _ if action.to_selection().is_some() => {
+                let names = list_names(reports, |_| true).unwrap_or_default();
+                vec![format!("none of the selected blocks is in {names}")]
+            }
             _ => vec!["the dispatcher has no authority for this in any addressed area".to_owned()],
         };
         for refusal in refusals {
@@ -220,19 +332,28 @@ impl Summary {
         index: u32,
         reports: &[AreaReport<'_>],
     ) {
-        let homes = reports
-            .iter()
-            .filter(|it| it.status != AreaStatus::NotConcerned);
-        for (home, area) in homes.flat_map(|home| listing.areas.iter().map(move |it| (home, it))) {
-            let guests = area.guests.get(&home.entry.name);
-            if let Some(guest) = guests.and_then(|it| it.get(index as usize)) {
+        let is_home =
+            |it: &&AreaReport| it.status != AreaStatus::NotConcerned && !it.is_revoked_guest;
+        for home in reports.iter().filter(is_home) {
+            let neighbours = list_neighbours(home);
+            for area in (listing.areas.iter()).filter(|it| it.cluster_id != home.entry.cluster_id) {
+                let (name, guests) = (&area.name, area.guests.get(&home.entry.name));
+                let is_neighbour =
+                    (neighbours.as_ref()).is_none_or(|it| it.contains(&area.cluster_id.0));
+                self.lines.push(match guests.and_then(|it| it.get(index as usize)) {
+                    Some(guest) => format!(
+                        "INCOMPLETE: it is also a guest in {name}. There, two dispatchers must run \
+                         `revoke-keys dispatcher {} --area {name}`.",
+                        guest.0
+                    ),
+                    None if guests.is_some() || is_neighbour => format!(
+                        "INCOMPLETE: it may be a guest in {name}, although the network file does \
+                         not list it. If so, two dispatchers there must run \
+                         `revoke-keys dispatcher INDEX --area {name}`."
+                    ),
+                    None => continue,
+                });
                 self.status = self.status.max(Status::NotAuthorized);
-                self.lines.push(format!(
-                    "INCOMPLETE: it is also a guest in {name}. There, two dispatchers must run \
-                     `revoke-keys dispatcher {} --area {name}`.",
-                    guest.0,
-                    name = area.name
-                ));
             }
         }
     }

@@ -6,7 +6,8 @@ use vumara_authority::{
 };
 use vumara_client::AreaStatus;
 
-use super::area::AreaConsole;
+use super::NetworkOrder;
+use super::area::{AreaConsole, AreaTask};
 use super::report::TrainLocation;
 use crate::console::describe_owner;
 use crate::dispatch::action::{Action, RestrictionOptions};
@@ -14,17 +15,35 @@ use crate::dispatch::action::{Action, RestrictionOptions};
 /// The reason of the stop that a guest imposes in place of a removal.
 const REMOVAL_REASON: &str = "Removal in a neighbouring area";
 
-impl AreaConsole<'_, '_> {
-    /// The query follows the stop, from which on the train gets no further block here.
-    pub fn stop_train(&mut self, action: &Action, train: u32) -> Result<()> {
-        self.execute_action(action)?;
-        self.update_location(TrainId(train));
+impl AreaTask<'_> {
+    /// Stops a train that may yet enter this area, if a guest's `begin-removal` has found it absent.
+    pub fn bar_entry(&mut self, order: &NetworkOrder<'_>, train: TrainId) -> Result<()> {
+        if self.report.status != AreaStatus::NotConcerned {
+            return Ok(());
+        }
+        let mut console = self.open_console(order)?;
+        console.stop_as_guest(train)?;
+        if console.is_holder() {
+            console.note_missing_step(
+                &order.action,
+                train,
+                &format!("`begin-removal {}`", train.0),
+            );
+        }
         Ok(())
     }
+}
 
-    /// Reads the location again after a command that has taken effect.
+impl AreaConsole<'_, '_> {
+    /// The query follows the stop, from which on the train gets no further block here.
+    pub fn stop_train(&mut self, action: &Action, train: u32) {
+        self.execute_action(action);
+        self.update_location(TrainId(train));
+    }
+
+    /// Reads the location again after a command that has a reply.
     fn update_location(&mut self, train: TrainId) {
-        if self.report.status == AreaStatus::Applied
+        if self.report.status < AreaStatus::NotSent
             && let Err(error) = self.read_location(train)
         {
             self.report.notes.push(format!("{error:#}"));
@@ -34,20 +53,30 @@ impl AreaConsole<'_, '_> {
     /// Leaves the location absent if the area has no such train.
     fn read_location(&mut self, train: TrainId) -> Result<()> {
         self.report.location = None;
-        let mut read = || {
-            let reply = self
-                .session
-                .send_query(&Command::ShowTrainDetails { train })?;
-            self.known.update_layout(&mut self.session.console)?;
-            anyhow::Ok(reply)
-        };
-        let reply = read().with_context(|| format!("cannot read what train={} holds", train.0))?;
-        if let (CommandReply::TrainDetails(details), Some(layout)) =
-            (reply, self.known.clone_layout())
-        {
-            self.report.location = Some(TrainLocation { details, layout });
-        }
+        self.report.location = self.fetch_location(train)?;
         Ok(())
+    }
+
+    /// Returns `None` if the area has no such train.
+    pub fn fetch_location(&mut self, train: TrainId) -> Result<Option<TrainLocation>> {
+        let console = &mut self.session.console;
+        let mut read = || {
+            let holding = console.client.read_train_holding(train, console.timeout)?;
+            self.known.update_layout(console)?;
+            anyhow::Ok(holding)
+        };
+        let holding =
+            read().with_context(|| format!("cannot read what train={} holds", train.0))?;
+        let create_location = |((details, is_confirmed), layout)| TrainLocation {
+            details,
+            layout,
+            is_confirmed,
+        };
+        Ok(holding.zip(self.known.clone_layout()).map(create_location))
+    }
+
+    fn is_holder(&self) -> bool {
+        (self.report.location.as_ref()).is_some_and(|it| !it.details.record.path.is_empty())
     }
 
     /// Executes `begin-removal`, `complete-removal` or `reinstate`, unless the area is past that step.
@@ -59,9 +88,10 @@ impl AreaConsole<'_, '_> {
         };
         self.read_location(train)?;
         let Some(TrainLocation { details, .. }) = &self.report.location else {
-            return self.execute_action(action);
+            self.execute_action(action);
+            return Ok(());
         };
-        let is_holder = !details.record.path.is_empty();
+        let is_holder = self.is_holder();
         let is_present = is_holder || !details.awaited_blocks.is_empty();
         let (area, index) = (&self.report.entry.name, train.0);
         let is_addressed = action.get_serials().iter().all(|it| it.applies_to(area));
@@ -87,7 +117,7 @@ impl AreaConsole<'_, '_> {
             }
         };
         if is_addressed && !self.report.is_guest {
-            self.execute_action(action)?;
+            self.execute_action(action);
         }
         let is_beginning = matches!(action, Action::BeginRemoval(_));
         if is_addressed && !self.report.is_guest {
@@ -102,17 +132,22 @@ impl AreaConsole<'_, '_> {
         if is_beginning && is_present {
             self.stop_as_guest(train)?;
         }
-        if is_holder || !is_beginning {
-            self.report.status = self.report.status.max(AreaStatus::NotAuthorized);
-            let state = match action {
-                Action::Reinstate(_) => "stays removed",
-                _ => "is NOT REMOVED, and keeps its blocks,",
-            };
-            self.report.notes.push(format!(
-                "Train {index} {state} here until two dispatchers of this area run {steps}."
-            ));
+        if is_holder || self.is_holder() || !is_beginning {
+            self.note_missing_step(action, train, &steps);
         }
         Ok(())
+    }
+
+    fn note_missing_step(&mut self, action: &Action, train: TrainId, steps: &str) {
+        self.report.status = self.report.status.max(AreaStatus::NotAuthorized);
+        let state = match action {
+            Action::Reinstate(_) => "stays removed",
+            _ => "is NOT REMOVED, and keeps its blocks,",
+        };
+        self.report.notes.push(format!(
+            "Train {} {state} here until two dispatchers of this area run {steps}.",
+            train.0
+        ));
     }
 
     /// The second dispatcher of a removal, or a repetition, adds no further stop.
@@ -122,6 +157,7 @@ impl AreaConsole<'_, '_> {
             self.report.status = AreaStatus::Applied;
             let note = self.describe_stop(train, stop);
             self.report.notes.push(note);
+            self.update_location(train);
             return Ok(());
         }
         let options = RestrictionOptions {
@@ -129,7 +165,8 @@ impl AreaConsole<'_, '_> {
             ..RestrictionOptions::default()
         };
         let train = train.0;
-        self.stop_train(&Action::StopTrain { train, options }, train)
+        self.stop_train(&Action::StopTrain { train, options }, train);
+        Ok(())
     }
 
     /// A reinstatement lifts no stop, so it names those that remain.

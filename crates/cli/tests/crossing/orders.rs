@@ -1,0 +1,168 @@
+//! Orders whose meaning depends on several areas.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use serde_json::Value;
+use vumara_authority::{BlockId, Restriction, RestrictionId};
+use vumara_client::AreaStatus::*;
+use vumara_layout::{AreaId, NetworkBlock, NetworkRoute};
+
+use crate::changes::{apply_change, run_command};
+use crate::console::{Console, find_pasted_arguments};
+use crate::dispatcher::{create_dispatcher, list_statuses};
+use crate::network::{RunningNetwork, create_line};
+use crate::support::{BINARY, TIMEOUT, wait_until};
+use crate::train::Train;
+
+const ID: RestrictionId = RestrictionId(7);
+
+#[test]
+fn lift_ends_no_other_order_with_its_identifier() {
+    let mut network = RunningNetwork::start(&create_line(&[0, 0, 1, 1]), 1);
+    let west = Console(&network, 0, 0);
+    west.run_text("stop B3 --id 7", 0);
+    for order in ["close B1", "stop B1 --reason other"] {
+        west.run_text(&format!("{order} --id 7"), 0);
+        west.run_json("lift 7 --serial 0.0", 3, "refused refused");
+        let results = create_dispatcher(&network, 0, 0).lift_restriction(ID, TIMEOUT);
+        assert_eq!(list_statuses(&results), [Refused; 2]);
+        let text = west.run_text("lift 7", 3);
+        let lift = find_pasted_arguments(&text, "lift 7 --serial area-0");
+        west.run_json(lift, 0, "applied not_concerned");
+    }
+
+    let mut dispatcher = create_dispatcher(&network, 0, 0);
+    let (area, block) = (AreaId(0), BlockId(1));
+    let closure = |blocks| Restriction::Closure { blocks };
+    for expected in [[Applied, Refused], [Unknown, Refused]] {
+        dispatcher.restrict_blocks(ID, &[NetworkBlock { area, block }], closure, TIMEOUT);
+        let mut timeout = TIMEOUT;
+        if expected[0] == Unknown {
+            network.kill_area(0);
+            timeout = Duration::from_secs(5);
+        }
+        let results = dispatcher.lift_restriction(ID, timeout);
+        assert_eq!(list_statuses(&results), expected);
+    }
+    let results = create_dispatcher(&network, 0, 0).lift_restriction(ID, Duration::from_secs(5));
+    assert_eq!(list_statuses(&results), [NotSent, Refused]);
+    let west = Console(&network, 0, 0);
+    west.run_json("lift 7 --timeout-s 5", 5, "not_sent refused");
+    west.run_json("show-restriction 7 --area area-1", 0, "applied");
+    // The dead area may have gained matching track.
+    west.run_json("stop --prefix B3 --timeout-s 5", 5, "not_sent applied");
+}
+
+#[test]
+fn new_passage_or_yield_order_replaces_the_one_in_another_area() {
+    let network = RunningNetwork::start(&create_line(&[0, 0, 1, 1]), 1);
+    let _train = Train::register(&network, 0, 2, 1..=3, 0);
+    let dispatch = |index: u32, line: &str| {
+        run_command(
+            &network,
+            &format!("dispatch --cluster=. --timeout-s 60 --dispatcher {index} {line}"),
+        )
+    };
+    let [earlier, later] = ["B3", "B0"].map(|it| format!("permit-passage 0 --speed-kmh 20 {it}"));
+    for index in 0..2 {
+        dispatch(index, &earlier);
+    }
+    dispatch(0, "yield 0 B3");
+    Console(&network, 0, 0).run_text(&later, 4);
+    for order in [&*later, "yield 0 B0"] {
+        let text = Console(&network, 0, 1).run_text(order, 6);
+        assert!(
+            text.contains("keeps its earlier") && text.contains("for B3."),
+            "{text}"
+        );
+    }
+    dispatch(0, &later);
+    assert!(dispatch(0, "list-passages 0").contains("B3"));
+    for (order, query) in [(&*later, "list-passages 0"), ("yield 0 B0", "show-train 0")] {
+        assert!(dispatch(1, order).contains("for B3 has ended"));
+        let text = dispatch(0, query);
+        assert!(text.contains("B0") && !text.contains("B3"), "{text}");
+    }
+}
+
+#[test]
+fn stop_follows_a_route_and_a_prefix_through_a_change() {
+    let network = RunningNetwork::start(&create_line(&[0, 1, 2, 2, 2]), 1);
+    let (directory, middle) = (network.directory.path(), Console(&network, 1, 0));
+    let (name, segments) = ("R".into(), network.build_path(1..=5));
+    vumara_config::write_crossing_routes(directory, &[NetworkRoute { name, segments }]).unwrap();
+    run_command(
+        &network,
+        "change export-layout --cluster area-2 --output next.json",
+    );
+    let text = fs::read_to_string(directory.join("next.json")).unwrap();
+    fs::write(
+        directory.join("next.json"),
+        text.replace("\"B3\"", "\"B1x\""),
+    )
+    .unwrap();
+    run_command(&network, "dispatch --cluster=. --timeout-s 60 close B3");
+    apply_change(&network, 2, "--layout next.json", "");
+    for has_changes in [true, false] {
+        if !has_changes {
+            fs::remove_file(directory.join("area-2/changes.bin")).unwrap();
+            wait_until("the area without keys has responded", || {
+                let text = run_command(
+                    &network,
+                    "dispatch --cluster=. --keys area-0/devices/dispatcher-0.keys --timeout-s 60 stop --prefix B1",
+                );
+                text.contains("its current one could") && text.contains("no authority in area-2")
+            });
+        }
+        let stop = middle.run_json("stop --route R", 0, "not_concerned applied applied");
+        let text = middle.run_text(&format!("show-restriction {} --area area-2", stop["id"]), 0);
+        assert!(text.contains("B2\n    B4\n    B1x\n"), "{text}");
+    }
+}
+
+#[test]
+fn console_reaches_all_areas_and_names_the_cause_of_an_error() {
+    let network = RunningNetwork::start(&create_line(&[0, 1, 2]), 1);
+    let (directory, middle) = (network.directory.path(), Console(&network, 1, 0));
+    // Three areas need 27 descriptors.
+    let output = Command::new("sh")
+        .current_dir(directory)
+        .args(["-c", "ulimit -Sn 12 && exec \"$@\"", "sh", BINARY])
+        .args([
+            "dispatch",
+            "--cluster=.",
+            "--timeout-s=60",
+            "--json",
+            "stop-all",
+        ])
+        .output()
+        .unwrap();
+    let document: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(document["status"], "applied", "{document}");
+
+    assert!(
+        middle
+            .run_text("move-switch B1 S2 reverse", 1)
+            .contains("switch=\"S2\"")
+    );
+    let text = middle.run_text("stop B2 --area area-1", 3);
+    assert!(
+        text.contains("none of the selected blocks is in area-1"),
+        "{text}"
+    );
+
+    let file = directory.join("network.toml");
+    let mut listing: toml::Table = fs::read_to_string(&file).unwrap().parse().unwrap();
+    for area in listing["areas"].as_array_mut().unwrap() {
+        area.as_table_mut().unwrap().remove("guests");
+    }
+    fs::write(&file, listing.to_string()).unwrap();
+    Console(&network, 0, 0).run_text("revoke-keys dispatcher 1", 4);
+    let text = Console(&network, 0, 1).run_text("revoke-keys dispatcher 1", 6);
+    assert!(
+        text.contains("may be a guest in area-1") && !text.contains("area-2"),
+        "{text}"
+    );
+}
