@@ -141,14 +141,14 @@ def test_repetition_completes_an_order_that_a_dead_area_missed(railway):
 
 
 def test_orders_reach_an_area_after_its_recovery(railway):
+    railway.register_train(0, EASTBOUND[:2])
+    railway.trains.pop(0).close()
     dispatchers = [create_dispatcher(railway, index) for index in (1, 2)]
     for identifier, dispatcher in enumerate(dispatchers):
         results = dispatcher.restrict_blocks(
             identifier, [(0, 0), (1, 0)], commands.StopBlocks, TIMEOUT_S
         )
         assert list_statuses(results) == [APPLIED] * 2
-    railway.register_train(0, EASTBOUND[:2])
-    railway.trains.pop(0).close()
     recover_cluster(railway.areas[0], "--accept-data-loss")
 
     command = commands.Impose(9, commands.StopAll())
