@@ -1,5 +1,6 @@
 """Reads from a binary layout file which segments follow each other, and their lengths."""
 
+import itertools
 import os
 import struct
 from collections.abc import Mapping, Sequence
@@ -7,7 +8,9 @@ from dataclasses import dataclass
 
 from .config import LAYOUT_MAGIC, read_layout_file
 from .errors import ConfigError
+from .lengths import IMPORT_NAME_PATTERN, PointDm, compute_safe_lengths_m, measure_polyline_m
 
+ORIGIN_VERSION = 3
 BORDER_VERSION = 4
 
 
@@ -32,12 +35,19 @@ class Topology:
     """By boundary."""
     lengths_m: tuple[int, ...]
     """By block."""
+    safe_lengths_m: tuple[float, ...] = ()
+    """By link. It is empty unless the layout is an import."""
 
     def get_length_m(self, segment: int) -> int:
         """Return the length of the block of `segment`."""
         if not 0 <= segment < len(self.entries):
             raise ConfigError(f"segment={segment} must be from 0 to {len(self.entries) - 1}")
         return self.lengths_m[self.blocks[segment // 2]]
+
+    def get_safe_length_m(self, segment: int) -> float:
+        """Return at most the real length of `segment`, which in an import is below its block's."""
+        length_m = self.get_length_m(segment)
+        return self.safe_lengths_m[segment // 2] if self.safe_lengths_m else length_m
 
 
 def compute_distance_m(
@@ -52,8 +62,11 @@ def compute_distance_m(
     front = max((i for i, (_, _, is_occupied) in enumerate(segments) if is_occupied), default=None)
     if front is None:
         return 0
-    lengths_m = [topology.get_length_m(segment) for topology, segment, _ in segments[front:]]
-    return max(sum(lengths_m) - front_offset_m, 0)
+    lengths_m = [topology.get_safe_length_m(segment) for topology, segment, _ in segments[front:]]
+    # An offset between the safe length and the block's length is still within the block.
+    topology, segment, _ = segments[front]
+    overrun_m = max(front_offset_m - topology.get_length_m(segment), 0)
+    return max(max(lengths_m[0] - front_offset_m, -overrun_m) + sum(lengths_m[1:]), 0)
 
 
 class _Reader:
@@ -82,36 +95,94 @@ def load_topology(path: str | os.PathLike[str]) -> Topology:
         raise ConfigError(f"layout={path}: {error}") from None
 
 
+@dataclass
+class _Drawing:
+    """What the binary form says about the positions of boundaries."""
+
+    positions: bytes
+    origin_latitude: float | None = None
+    invented_boundaries: frozenset[int] = frozenset()
+    """The schematic and the nominal ones."""
+
+    def measure_links_m(self, boundaries: Sequence[int], curves: Sequence[bytes]) -> list[float]:
+        """Return the drawn lengths of a block's links, each of which has two of `boundaries`."""
+        link_count = len(boundaries) // 2
+        if (
+            link_count == 1
+            or self.origin_latitude is None
+            or not self.invented_boundaries.isdisjoint(boundaries)
+        ):
+            return [0] * link_count
+        lengths_m = []
+        for index, curve in enumerate(curves or [b""] * link_count):
+            start, end = (self.positions[8 * it : 8 * it + 8] for it in boundaries[2 * index :][:2])
+            points: list[PointDm] = list(struct.iter_unpack("<ii", start + curve + end))
+            lengths_m.append(measure_polyline_m(points, self.origin_latitude))
+        return lengths_m
+
+
+def _unpack_numbers(data: bytes | bytearray) -> tuple[int, ...]:
+    return struct.unpack(f"<{len(data) // 4}I", data)
+
+
 def _parse_topology(reader: _Reader, digest: bytes) -> Topology:
     version = reader.read_count()
     if version > BORDER_VERSION:
         raise ValueError(f"version={version} must be at most {BORDER_VERSION}")
-    reader.read_list(8)  # Boundaries
-    links, blocks, lengths_m = bytearray(), [], []
+    drawing = _Drawing(reader.read_list(8))
+    links, blocks, lengths_m, is_import = bytearray(), [], [], False
     for block in range(reader.read_count()):
-        reader.read_list(1)  # Name
+        is_import |= IMPORT_NAME_PATTERN.search(reader.read_list(1)) is not None
         lengths_m.append(reader.read_count())
         reader.read_bytes(1)  # Platform flag
         pairs = reader.read_list(8)
         links += pairs
         blocks += [block] * (len(pairs) // 8)
-    entries = struct.unpack(f"<{len(links) // 4}I", links)
-    borders = _parse_borders(reader) if version == BORDER_VERSION else {}
-    return Topology(digest, entries, tuple(blocks), borders, tuple(lengths_m))
+    entries = _unpack_numbers(links)
+    borders = _parse_marks(reader, version, drawing) if version >= ORIGIN_VERSION else {}
+    safe_lengths_m: list[float] = []
+    if is_import or drawing.origin_latitude is not None or drawing.invented_boundaries:
+        for block, group in itertools.groupby(blocks):
+            start = 2 * len(safe_lengths_m)
+            boundaries = entries[start : start + 2 * len(list(group))]
+            curves = _parse_curves(reader) if version == BORDER_VERSION else []
+            drawn_lengths_m = drawing.measure_links_m(boundaries, curves)
+            safe_lengths_m += compute_safe_lengths_m(lengths_m[block], drawn_lengths_m)
+    return Topology(
+        digest, entries, tuple(blocks), borders, tuple(lengths_m), tuple(safe_lengths_m)
+    )
 
 
-def _parse_borders(reader: _Reader) -> dict[int, Border]:
+def _parse_marks(reader: _Reader, version: int, drawing: _Drawing) -> dict[int, Border]:
+    """Complete `drawing`, and return the borders."""
     for _ in range(reader.read_count()):  # Routes
         reader.read_list(1)
         reader.read_list(4)
     for _ in range(reader.read_count()):  # Stations
         reader.read_bytes(4)
         reader.read_list(1)
-    if reader.read_bytes(1) != b"\0":  # Origin
-        reader.read_bytes(8)
-        reader.read_list(4)
-    reader.read_list(4)  # Nominal boundaries
+    if version == ORIGIN_VERSION or reader.read_bytes(1) != b"\0":
+        drawing.origin_latitude = struct.unpack("<ii", reader.read_bytes(8))[1] / 1e7
+        drawing.invented_boundaries |= frozenset(_unpack_numbers(reader.read_list(4)))
+    if version == ORIGIN_VERSION:
+        return {}
+    drawing.invented_boundaries |= frozenset(_unpack_numbers(reader.read_list(4)))
     return {
         reader.read_count(): Border(reader.read_list(1), reader.read_bytes(16))
         for _ in range(reader.read_count())
     }
+
+
+def _parse_curves(reader: _Reader) -> list[bytes]:
+    """Read one block's details, and return the curve of each link, if it has details of links."""
+    for _ in range(reader.read_count()):  # Switches
+        reader.read_list(1)
+        for _ in range(reader.read_count()):
+            reader.read_list(1)
+    curves = []
+    for _ in range(reader.read_count()):
+        curves.append(reader.read_list(8))
+        for _ in range(2):  # Line speeds
+            reader.read_bytes(2 * reader.read_bytes(1)[0])
+        reader.read_list(4)  # Switch positions
+    return curves
