@@ -3,6 +3,7 @@
 use super::Promise;
 use super::commands::CommandCheck;
 use super::passage_candidates;
+use super::position::Window;
 use super::proposals::ProposalTracker;
 use vumara_authority::{PAGE_LENGTH, Passage, ReasonEntry, RestrictionId, TrainEntry, TrainId};
 
@@ -93,8 +94,14 @@ impl CommandCheck<'_> {
         };
         let is_handover_possible = match passage.giver {
             Some(_) => {
+                // A block that was given back unused keeps its passage, but no reservation (rule 29).
+                let mut transitions =
+                    holdings.iter_transitions(passage.block, Window::new(passage.since, position));
                 holdings.is_held_by(passage.train, passage.block, position)
                     != Some(entry.is_handover)
+                    || !entry.is_handover
+                        && transitions
+                            .any(|it| it.value.train == passage.train && !it.value.is_use_certain)
             }
             None => !entry.is_handover,
         };

@@ -36,8 +36,10 @@ pub(super) struct Passage {
     pub block: BlockId,
     pub speed_kmh: u16,
     pub closure: Option<RestrictionId>,
-    /// While a passage with a giver exists, the holder is the giver or else `train`.
+    /// Until `train` releases the block, the holder of a passage with a giver is the giver or else `train`.
     pub giver: Option<TrainId>,
+    /// The earliest position of the command.
+    pub since: Position,
     pub(super) existence: Ends,
     /// For `closure`, which `Lift` resets.
     pub(super) exemption: Ends,

@@ -58,6 +58,7 @@ impl Passages {
                             speed_kmh,
                             closure,
                             giver,
+                            since: origin.window.from,
                             existence,
                             exemption,
                         },

@@ -102,7 +102,9 @@ fn correct_histories_of_an_area_pass() {
         assert_no_violation(&workload.service, seed);
         Vec::from_iter(iter_decisions(&workload.service).filter(|_| seed < 100))
     };
-    let decisions: BTreeSet<_> = iter_seeds().flat_map_iter(collect_decisions).collect();
+    // These list a handover's passage whose block was given back unused.
+    let seeds = iter_seeds().chain([870, 1_997]);
+    let decisions: BTreeSet<_> = seeds.flat_map_iter(collect_decisions).collect();
     for case in [
         "Ready",
         "Due {",
