@@ -132,18 +132,47 @@ impl Restrictions {
         self.owned_counts.get(&owner).copied().unwrap_or(0)
     }
 
+    /// Builds `by_word` once from all `records`, which is cheaper than an insertion per word.
+    pub(crate) fn from_records(records: &[RestrictionRecord], planes: &mut Planes) -> Self {
+        let (mut restrictions, mut columns) = (Self::default(), Vec::<Vec<_>>::new());
+        for record in records {
+            let (kind, words) = restrictions.insert_entry(record, planes);
+            let word_count = words.last().map_or(0, |it| it.0 + 1);
+            columns.resize_with(columns.len().max(word_count), Vec::new);
+            for &(index, word) in words.iter() {
+                columns[index].push((record.id, (kind, word)));
+            }
+        }
+        restrictions.by_word = (columns.into_iter().enumerate())
+            .filter(|(_, column)| !column.is_empty())
+            .map(|(index, column)| (index, Arc::new(WordsById::from_iter(column))))
+            .collect();
+        restrictions
+    }
+
     pub(crate) fn insert(&mut self, record: &RestrictionRecord, planes: &mut Planes) {
+        let (kind, words) = self.insert_entry(record, planes);
+        for &(index, word) in words.iter() {
+            self.get_writable_words(index)
+                .insert(record.id, (kind, word));
+        }
+    }
+
+    /// Inserts `record` everywhere but in `by_word`, and returns its kind and words.
+    fn insert_entry(
+        &mut self,
+        record: &RestrictionRecord,
+        planes: &mut Planes,
+    ) -> (RestrictionKind, SparseWords) {
         let (kind, blocks) = split_restriction(&record.restriction);
         let words = pack_words(blocks.unwrap_or_default());
         let entry = Entry {
             owner: record.owner,
             kind,
             creation: record.creation,
-            words,
+            words: words.clone(),
         };
-        for &(index, word) in entry.words.iter() {
-            self.get_writable_words(index)
-                .insert(record.id, (kind, word));
+        for &(index, word) in words.iter() {
             let plane = match kind {
                 RestrictionKind::Closure => {
                     let closures = self.lowest_closures.entry(index).or_insert([None; 64]);
@@ -167,6 +196,7 @@ impl Restrictions {
             .extend(entry.get_stop_target().map(|target| (target, record.id)));
         *self.owned_counts.entry(record.owner).or_default() += 1;
         self.entries.insert(record.id, entry);
+        (kind, words)
     }
 
     pub(crate) fn remove(&mut self, id: RestrictionId, planes: &mut Planes) {

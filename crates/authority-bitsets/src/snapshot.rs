@@ -72,9 +72,8 @@ pub fn restore(configuration: &Configuration, snapshot: &Snapshot) -> Box<dyn Au
     {
         authority.replace_passages(passages[0].train, passages.to_vec());
     }
-    for record in &snapshot.restrictions {
-        authority.restrictions.insert(record, &mut authority.planes);
-    }
+    authority.restrictions =
+        Restrictions::from_records(&snapshot.restrictions, &mut authority.planes);
     for succession in &snapshot.successions {
         (authority.planes).set_bit(Plane::Retired, succession.retired, true);
     }

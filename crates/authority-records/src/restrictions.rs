@@ -21,7 +21,40 @@ enum Effect {
     SpeedLimit(u16),
 }
 
+impl Effect {
+    /// Returns `None` for a stop order, which covers no block.
+    fn from_kind(kind: RestrictionKind) -> Option<Self> {
+        match kind {
+            RestrictionKind::Closure => Some(Self::Closure),
+            RestrictionKind::StopBlocks => Some(Self::Stop),
+            RestrictionKind::SpeedLimit { speed_kmh } => Some(Self::SpeedLimit(speed_kmh)),
+            RestrictionKind::StopTrain { .. } | RestrictionKind::StopAll => None,
+        }
+    }
+}
+
 type Shard = BTreeSet<(BlockId, Effect, RestrictionId)>;
+
+/// Builds a shard from each restriction's blocks in it, by a counting sort on the block.
+fn build_shard(mut parts: Vec<(Effect, RestrictionId, &[BlockId])>) -> Shard {
+    parts.sort_unstable_by_key(|&(effect, id, _)| (effect, id));
+    let mut offsets = [0; SHARD_LENGTH + 1];
+    for block in parts.iter().flat_map(|part| part.2) {
+        offsets[block.index() % SHARD_LENGTH + 1] += 1;
+    }
+    for index in 1..=SHARD_LENGTH {
+        offsets[index] += offsets[index - 1];
+    }
+    let mut entries = vec![(BlockId(0), Effect::Closure, MIN_ID); offsets[SHARD_LENGTH]];
+    for (effect, id, blocks) in parts {
+        for &block in blocks {
+            let offset = &mut offsets[block.index() % SHARD_LENGTH];
+            entries[*offset] = (block, effect, id);
+            *offset += 1;
+        }
+    }
+    Shard::from_iter(entries)
+}
 
 /// How a change alters the blocks of one restriction (rule 27). Both lists ascend.
 #[derive(Default)]
@@ -49,8 +82,22 @@ impl RestrictionStore {
             owned_counts: Vec::new(),
         };
         store.reconfigure(configuration);
+        let mut shard_parts = vec![Vec::new(); store.block_index.len()];
         for record in &snapshot.restrictions {
-            store.insert_record(record.clone());
+            let (kind, mut blocks) = split_restriction(&record.restriction);
+            store.update_indexes(record.id, kind, &[], true);
+            store.adopt_record(record.clone());
+            while let (Some(effect), Some(first)) = (Effect::from_kind(kind), blocks.first()) {
+                let shard_index = first.index() / SHARD_LENGTH;
+                let length = blocks.partition_point(|it| it.index() / SHARD_LENGTH == shard_index);
+                shard_parts[shard_index].push((effect, record.id, &blocks[..length]));
+                blocks = &blocks[length..];
+            }
+        }
+        for (shard, parts) in store.block_index.iter_mut().zip(shard_parts) {
+            if !parts.is_empty() {
+                *shard = Arc::new(build_shard(parts));
+            }
         }
         store
     }
@@ -148,11 +195,16 @@ impl RestrictionStore {
 
     /// Stores `record`, whose identifier must be unused.
     pub fn insert_record(&mut self, record: RestrictionRecord) {
+        let (kind, blocks) = split_restriction(&record.restriction);
+        self.update_indexes(record.id, kind, blocks, true);
+        self.adopt_record(record);
+    }
+
+    /// Stores and counts `record`, without indexing it.
+    fn adopt_record(&mut self, record: RestrictionRecord) {
         if record.owner != Recovery::OWNER {
             self.owned_counts[record.owner.0 as usize] += 1;
         }
-        let (kind, blocks) = split_restriction(&record.restriction);
-        self.update_indexes(record.id, kind, blocks, true);
         self.records.insert(record.id, Arc::new(record));
     }
 
@@ -195,16 +247,12 @@ impl RestrictionStore {
         blocks: &[BlockId],
         is_present: bool,
     ) {
-        let effect = match kind {
-            RestrictionKind::Closure => Effect::Closure,
-            RestrictionKind::StopBlocks => Effect::Stop,
-            RestrictionKind::SpeedLimit { speed_kmh } => Effect::SpeedLimit(speed_kmh),
-            RestrictionKind::StopTrain { train } => {
-                return set_membership(&mut self.stop_index, (Some(train), id), is_present);
-            }
-            RestrictionKind::StopAll => {
-                return set_membership(&mut self.stop_index, (None, id), is_present);
-            }
+        let Some(effect) = Effect::from_kind(kind) else {
+            let target = match kind {
+                RestrictionKind::StopTrain { train } => Some(train),
+                _ => None,
+            };
+            return set_membership(&mut self.stop_index, (target, id), is_present);
         };
         for &block in blocks {
             let shard = Arc::make_mut(&mut self.block_index[block.index() / SHARD_LENGTH]);

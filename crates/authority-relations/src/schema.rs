@@ -200,18 +200,49 @@ impl Database {
     }
 
     pub fn insert_restriction(&mut self, record: RestrictionRecord) {
+        if let Some((blocks, effect)) = project_coverage(&record.restriction) {
+            for &block in blocks {
+                self.covers.insert(block, (effect, record.id));
+            }
+        }
+        self.insert_restriction_without_covers(record);
+    }
+
+    /// Inserts `records` into a database without restrictions, with one write per group of `covers`.
+    pub fn load_restrictions(&mut self, records: &[RestrictionRecord]) {
+        let mut coverages = Vec::from_iter(records.iter().filter_map(|record| {
+            project_coverage(&record.restriction)
+                .map(|(blocks, effect)| ((effect, record.id), blocks))
+        }));
+        coverages.sort_unstable_by_key(|&(value, _)| value);
+        let blocks = || coverages.iter().flat_map(|&(_, blocks)| blocks);
+        let mut counts = vec![0_u32; blocks().max().map_or(0, |block| block.to_index() + 1)];
+        blocks().for_each(|block| counts[block.to_index()] += 1);
+        let mut groups = Vec::from_iter(counts.iter().map(|&it| Vec::with_capacity(it as usize)));
+        for &(value, blocks) in &coverages {
+            blocks
+                .iter()
+                .for_each(|block| groups[block.to_index()].push(value));
+        }
+        for (block, group) in (0..).map(BlockId).zip(groups) {
+            if !group.is_empty() {
+                self.covers.replace_group(block, &group);
+            }
+        }
+        for record in records {
+            self.insert_restriction_without_covers(record.clone());
+        }
+    }
+
+    fn insert_restriction_without_covers(&mut self, record: RestrictionRecord) {
         let id = record.id;
         if record.owner != Recovery::OWNER {
             self.owns.insert(record.owner, id);
         }
-        if let Some((blocks, effect)) = project_coverage(&record.restriction) {
-            for &block in blocks {
-                self.covers.insert(block, (effect, id));
-            }
-        } else if let Restriction::StopTrain { train } = record.restriction {
-            self.stops_train.insert(train, id);
-        } else {
-            self.stops_all.insert(id);
+        match record.restriction {
+            Restriction::StopTrain { train } => self.stops_train.insert(train, id),
+            Restriction::StopAll => drop(self.stops_all.insert(id)),
+            _ => {}
         }
         Arc::make_mut(&mut self.restrictions).insert(id, Arc::new(record));
     }

@@ -85,9 +85,7 @@ pub fn import_snapshot(configuration: &Configuration, snapshot: &Snapshot) -> Da
     for &passage in &snapshot.passages {
         database.passages.upsert(passage);
     }
-    for record in &snapshot.restrictions {
-        database.insert_restriction(record.clone());
-    }
+    database.load_restrictions(&snapshot.restrictions);
     for removal in &snapshot.removals {
         database.removals.upsert(removal.train, removal.creation);
     }

@@ -42,6 +42,51 @@ struct Page {
     speed_limits: BTreeSet<(BlockId, (u16, RestrictionId))>,
 }
 
+/// A restriction, and those of its blocks that are in one page.
+type Run<'a> = (&'a RestrictionRecord, &'a [BlockId]);
+
+impl Page {
+    /// Builds each set from ascending entries, which is linear. `runs` ascend by speed and identifier.
+    fn from_runs(runs: &[Run<'_>]) -> Self {
+        let mut page = Self {
+            effects: [BlockEffect::default(); PAGE_BLOCK_COUNT],
+            closures: collect_entries(runs, |record| {
+                matches!(record.restriction, Restriction::Closure { .. }).then_some(record.id)
+            }),
+            stops: collect_entries(runs, |record| {
+                matches!(record.restriction, Restriction::StopBlocks { .. }).then_some(record.id)
+            }),
+            speed_limits: collect_entries(runs, |record| Some((get_speed_kmh(record)?, record.id))),
+        };
+        let first_index = runs[0].1[0].index() / PAGE_BLOCK_COUNT * PAGE_BLOCK_COUNT;
+        for (block, effect) in (first_index as u32..).map(BlockId).zip(&mut page.effects) {
+            let lowest_limit = find_lowest_value(&page.speed_limits, block, (0, LOWEST_ID));
+            *effect = BlockEffect {
+                closure: find_lowest_value(&page.closures, block, LOWEST_ID),
+                speed_limit_kmh: lowest_limit.map(|(speed_kmh, _)| speed_kmh),
+                is_stopped: find_lowest_value(&page.stops, block, LOWEST_ID).is_some(),
+            };
+        }
+        page
+    }
+}
+
+/// Pairs each block of `runs` with the value that `get_value` gives its restriction, if any.
+fn collect_entries<V: Ord + Copy>(
+    runs: &[Run<'_>],
+    get_value: impl Fn(&RestrictionRecord) -> Option<V>,
+) -> BTreeSet<(BlockId, V)> {
+    let mut rows = vec![Vec::new(); PAGE_BLOCK_COUNT];
+    for &(record, blocks) in runs {
+        if let Some(value) = get_value(record) {
+            for &block in blocks {
+                rows[block.index() % PAGE_BLOCK_COUNT].push((block, value));
+            }
+        }
+    }
+    BTreeSet::from_iter(rows.concat())
+}
+
 #[derive(Clone)]
 pub(crate) struct RestrictionTable {
     records: BTreeMap<RestrictionId, Arc<RestrictionRecord>>,
@@ -62,8 +107,20 @@ impl RestrictionTable {
             global_stops: BTreeSet::new(),
         };
         table.grow_to(configuration);
-        for record in records {
-            table.insert_record(record.clone());
+        let mut ordered = Vec::from_iter(records);
+        ordered.sort_by_key(|record| (get_speed_kmh(record), record.id));
+        let mut runs_by_page = vec![Vec::new(); table.pages.len()];
+        let get_page_index = |block: &BlockId| block.index() / PAGE_BLOCK_COUNT;
+        for record in ordered {
+            table.store_record(record.clone(), &[]);
+            for run in get_blocks(record).chunk_by(|a, b| get_page_index(a) == get_page_index(b)) {
+                runs_by_page[get_page_index(&run[0])].push((record, run));
+            }
+        }
+        for (page, runs) in table.pages.iter_mut().zip(runs_by_page) {
+            if !runs.is_empty() {
+                *page = Arc::new(Page::from_runs(&runs));
+            }
         }
         table
     }
@@ -170,10 +227,16 @@ impl RestrictionTable {
 
     /// Stores `record`, which is valid and has an unused identifier.
     pub fn insert_record(&mut self, record: RestrictionRecord) {
+        let blocks = get_blocks(&record).to_vec();
+        self.store_record(record, &blocks);
+    }
+
+    /// Stores `record`, and adds it to the per-block indexes of `indexed_blocks` only.
+    fn store_record(&mut self, record: RestrictionRecord, indexed_blocks: &[BlockId]) {
         if let Some(count) = self.owned_counts.get_mut(record.owner.0 as usize) {
             *count += 1;
         }
-        self.update_indexes(&record, get_blocks(&record), true);
+        self.update_indexes(&record, indexed_blocks, true);
         self.records.insert(record.id, Arc::new(record));
     }
 
@@ -236,6 +299,13 @@ fn get_blocks(record: &RestrictionRecord) -> &[BlockId] {
         | Restriction::StopBlocks { blocks }
         | Restriction::SpeedLimit { blocks, .. } => blocks,
         Restriction::StopTrain { .. } | Restriction::StopAll => &[],
+    }
+}
+
+fn get_speed_kmh(record: &RestrictionRecord) -> Option<u16> {
+    match record.restriction {
+        Restriction::SpeedLimit { speed_kmh, .. } => Some(speed_kmh),
+        _ => None,
     }
 }
 
