@@ -5,6 +5,17 @@ import json
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+CLUSTER_IDS = {"west": "aa" * 16, "east": "bb" * 16}
+
+
+def write_network_file(directory):
+    """It has no cluster file, so all track comes from the observers."""
+    entries = (
+        f'[[areas]]\nname = "{name}"\ncluster_id = "{cluster_id}"\ncluster_file = "{name}"\n'
+        for name, cluster_id in CLUSTER_IDS.items()
+    )
+    (directory / "network.toml").write_text("format_version = 1\n" + "".join(entries))
+
 
 def create_layout(prefix, longitude):
     """A line of 3 blocks that starts at `longitude` on the equator."""

@@ -16,20 +16,20 @@ from dashboard_support import (
     search_for,
 )
 from local_cluster import build_programs
-from mock_observer import MockObserver, create_layout, create_report, create_train
+from mock_observer import (
+    CLUSTER_IDS,
+    MockObserver,
+    create_layout,
+    create_report,
+    create_train,
+    write_network_file,
+)
 from playwright.sync_api import expect
-
-CLUSTER_IDS = {"west": "aa" * 16, "east": "bb" * 16}
 
 
 @pytest.fixture
 def network_directory(tmp_path):
-    """It has no cluster file, so all track comes from the observers."""
-    entries = (
-        f'[[areas]]\nname = "{name}"\ncluster_id = "{cluster_id}"\ncluster_file = "{name}"\n'
-        for name, cluster_id in CLUSTER_IDS.items()
-    )
-    (tmp_path / "network.toml").write_text("format_version = 1\n" + "".join(entries))
+    write_network_file(tmp_path)
     return tmp_path
 
 

@@ -14,6 +14,7 @@ from dashboard_support import (
     READ_FRAME,
     impose_restrictions,
     open_page,
+    report_states,
     run_control_room,
     run_observer,
     search_for,
@@ -211,10 +212,17 @@ def test_shows_a_dead_area_as_dead_and_keeps_the_other_live(railway, page):
         search_for(page, query)
         expect(selection).to_contain_text(expected)
 
-    railway.add_train(1, "W2 E0")
+    railway.add_train(1, "W1 W2")
+    railway.request_path(1, "W1 W2 E0", marks=[2])
+    railway.wait_for_text(page.locator("#standing"), "Train 1Waiting.*waits for track in east")
+    railway.request_path(1, "W1 W2")
+    search_for(page, "1")
+    railway.wait_for_text(selection, "from its rear: W1, W2")
+    railway.states |= {"W1": SensorState.CLEAR, "W2": SensorState.OCCUPIED}
     railway.wait_for_text(page.locator("#standing"), "Train 1Waiting.*ends at the border of east")
     expect(page.locator("#age")).to_contain_text("Live")
-    expect(counts).to_contain_text("1 unknown")
+    # Any train but that one may have registered in `east`.
+    expect(counts).to_contain_text(f"contact{railway.areas[0].config.train_count - 1} unknown")
     railway.areas[1].kill_replicas()
     railway.areas[1].start_replicas()
     expect(banner).to_be_hidden()
@@ -222,3 +230,39 @@ def test_shows_a_dead_area_as_dead_and_keeps_the_other_live(railway, page):
 
     page.route("**/api/**", lambda route: route.abort())
     expect(page.locator("#stale-banner")).to_contain_text("The control room does not respond")
+
+
+def test_areas_report_what_the_join_needs_of_a_train_before_a_border(railway, page):
+    railway.start_observer("east")
+    selection, east = page.locator("#selection"), railway.gateways[1]
+
+    def request_until(text, pattern):
+        """A train asks the next area only once its newest request is answered."""
+
+        def is_shown():
+            path, train = parse_path(text), railway.trains[0]
+            train.send_move(path, range(len(path)))
+            train.wait_for_answers(TIMEOUT_S)
+            return re.search(pattern, selection.text_content())
+
+        railway.run_until(is_shown)
+
+    railway.add_train(0, "W1 W2")
+    search_for(page, "0")
+    request_until("W1 W2 E0", "ends after: E0")
+    report_states(east, railway.sensors, {"E0": SensorState.OCCUPIED})
+    report_states(east, railway.sensors, {"E0": SensorState.CLEAR})
+    railway.wait_for_text(page.locator("#alarms"), "E0Was occupied ahead of a train")
+
+    request_until("W1 W2", "from its rear: W1, W2$")
+    dispatchers = [east.add_dispatcher(index) for index in range(2)]
+
+    def is_removing():
+        removal = commands.BeginRemoval(0)
+        return commands.Applied() in [
+            east.execute_command(it, removal, TIMEOUT_S) for it in dispatchers
+        ]
+
+    wait_until(is_removing)
+    railway.wait_for_text(selection, "Not yet told of its removal in: east.*Running")
+    request_until("W1 W2 E0", "Stopped.*Dispatchers have begun its removal")

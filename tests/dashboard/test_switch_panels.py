@@ -13,6 +13,7 @@ import pytest
 from dashboard_support import (
     COUNT_PIXELS,
     PARAMETERS,
+    fetch_api,
     open_page,
     read_url,
     run_control_room,
@@ -64,11 +65,12 @@ class Junction:
     def __init__(self, directory, clients, sensors):
         self.directory, self.clients, self.sensors = directory, clients, sensors
         self.controller, self.detection, self.send_request = None, Position(0), lambda: None
+        self.states = {0: SensorState.OCCUPIED}
 
     def run_until(self, is_done):
         def run_cycle():
             for index, sensor in enumerate(self.sensors):
-                sensor.report_state(SensorState.CLEAR if index else SensorState.OCCUPIED)
+                sensor.report_state(self.states.get(index, SensorState.CLEAR))
             if self.controller:
                 self.controller.report_detections([self.detection])
             self.send_request()
@@ -232,8 +234,8 @@ def test_a_network_shows_the_switch_beyond_a_border(browser, tmp_path):
         junction.run_until(lambda: sensors[0].acknowledged_state is SensorState.OCCUPIED)
 
         network = vumara.load_network(directory)
-        keys = vumara.load_network_keys(directory / "trains.keys", network)
-        train = stack.enter_context(vumara.NetworkTrain(network, keys, 0))
+        train_keys = vumara.load_network_keys(directory / "trains.keys", network)
+        train = stack.enter_context(vumara.NetworkTrain(network, train_keys, 0))
         train.send_registration([(0, 0)])
         train.wait_for_answers(TIMEOUT_S)
         junction.clients.append(train)
@@ -255,3 +257,15 @@ def test_a_network_shows_the_switch_beyond_a_border(browser, tmp_path):
         junction.wait_for_text(page.locator("#counts"), "1 running")
         search_for(page, "Junction")
         junction.wait_for_text(page.locator("#selection"), "Switch S 1: clamped in reverse")
+        # The normal leg is not set, and the reverse one has the ring.
+        assert list(fetch_api(page, "link-flags").body()[1:3]) == [1, 4]
+
+        # Train 0 holds the junction, but the clamp is what train 1 would still wait for.
+        junction.states[2] = SensorState.OCCUPIED
+        junction.run_until(lambda: sensors[2].acknowledged_state is SensorState.OCCUPIED)
+        other = stack.enter_context(vumara.NetworkTrain(network, train_keys, 1))
+        other.send_registration([(1, 5)])
+        other.wait_for_answers(TIMEOUT_S)
+        junction.clients.append(other)
+        junction.send_request = lambda: other.send_move([(1, 5), (1, 1)], [1])
+        junction.wait_for_text(page.locator("#standing"), "Junction is clamped in another position")

@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import time
 from urllib.parse import urlsplit
 
 import pytest
@@ -16,6 +17,7 @@ from dashboard_support import (
     report_states,
     request_path,
     run_observer,
+    run_vumara,
     search_for,
     wait_until,
     with_long_lifetimes,
@@ -268,3 +270,43 @@ def test_a_stop_that_prevents_an_extension_is_not_shown_as_a_closure(cluster, pa
     expect(page.locator("#standing li")).to_contain_text(
         "no extension under the stop of restriction 0"
     )
+
+
+@with_long_lifetimes
+def test_a_failed_sensor_under_a_train_hides_neither_its_front_nor_its_cycle(cluster, page):
+    selection = page.locator("#selection")
+    search_for(page, "0")
+    with cluster.connect_client() as client:
+        train, sensors, states = create_running_train(client)
+        states |= {1: SensorState.DISTURBED, 2: SensorState.OCCUPIED}
+        request_path(client, train, sensors, RUNNING_PATH, states)
+        expect(selection).to_contain_text("unknown, perhaps TunnelAuthority ends after: Siding")
+        expect(selection).to_contain_text("Train 0Running")
+
+        states = {0: SensorState.OCCUPIED, 1: SensorState.DISTURBED}
+        request_path(client, train, sensors, [0, 2], states)
+        other = client.add_train(1)
+        other.send_registration([5])
+        client.wait_for_answers(other, timeout_s=TIMEOUT_S)
+        send_move(client, train, [0, 2, 4])
+        send_move(client, other, [5, 3])
+    expect(page.locator("#cycles")).to_contain_text("Trains 0 → 1 → 0")
+
+
+@with_long_lifetimes
+def test_a_stop_ahead_is_a_stop_order_and_revoked_keys_end_no_authority(cluster, page):
+    selection = page.locator("#selection")
+    search_for(page, "0")
+    with cluster.connect_client() as client:
+        train, _, _ = create_running_train(client)
+        impose_restrictions(client, [commands.StopBlocks((6,))])
+        send_move(client, train, [*RUNNING_PATH, 12])
+        expect(selection).to_contain_text("Depot is under a stop order, restriction 0")
+    for dispatcher, status in [(2, 4), (3, 0)]:
+        options = (f"--dispatcher={dispatcher}", f"--timeout-s={TIMEOUT_S}")
+        run_vumara(
+            cluster, "dispatch", *options, "revoke-keys", "train", "0", expected_status=status
+        )
+    time_ms = 1000 * time.time()
+    wait_until(lambda: fetch_api(page, "state").json()["railway"]["time_ms"] > time_ms)
+    assert fetch_api(page, "trains/0").json()["chain"][0]["permitted_count"] == len(RUNNING_PATH)

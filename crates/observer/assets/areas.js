@@ -24,9 +24,10 @@ export function updateAreas(describer, state) {
     const isLive = area.status === "live";
     const [className] = describeMargin(area.cluster);
     const hasAuditAlarm = area.cluster?.audit?.is_space_low || area.cluster?.audit?.are_labels_disputed;
+    const [liveClassName, liveLabel] = area.cluster?.fault_margin < 0 ? ["critical", "○ failing"] : hasAuditAlarm ? ["warning", "● audit log alarm"] : ["good", "● live"];
     return createElement("tr", isLive ? "" : "failed",
       createElement("td", "", describer.linkArea(index)),
-      isLive ? createElement("td", hasAuditAlarm ? "warning" : "good", hasAuditAlarm ? "● audit log alarm" : "● live")
+      isLive ? createElement("td", liveClassName, liveLabel)
         : createElement("td", "", `✕ ${AREA_LABELS[area.status]}${describeAge(area)}`),
       createElement("td", isLive ? className : "", isLive ? String(area.cluster.fault_margin ?? "–") : "–"),
       createElement("td", area.alarm_count ? "critical" : "", isLive ? formatCount(area.alarm_count) : "–"));
@@ -38,7 +39,7 @@ export function updateAreas(describer, state) {
 
   const getName = (area) => describer.layout.areas[area].name;
   const sentences = failed.length > MAX_EXPLAINED_AREA_COUNT
-    ? [`${failed.length} AREAS ARE DEAD OR CUT OFF: ${failed.map(getName).join(", ")}.`]
+    ? [...new Set(failed.map((area) => areas[area].status))].map((status) => `${AREA_LABELS[status]}: ${failed.filter((area) => areas[area].status === status).map(getName).join(", ")}.`)
     : failed.map((area) => `AREA ${getName(area)} IS ${AREA_LABELS[areas[area].status]}${describeAge(areas[area])}.`);
   document.getElementById("area-banner").hidden = !failed.length;
   updatePanel("area-banner", `${sentences.join(" ")} Nothing is known of the hatched track.`);

@@ -4,6 +4,8 @@ import { arrangeRows, updatePanel } from "./dom.js";
 import { SENSOR_ALARMS, SWITCH_ALARMS, TRAIN_STATES, createElement, formatCount, formatDuration, formatTime, quoteText } from "./text.js";
 
 const MAX_LISTED_CYCLE_LENGTH = 20;
+/** As in `src/dashboard/trains/graph.rs`. */
+const HALT_DELAY_MS = 60000;
 
 export function updateBadge(id, className, text) {
   document.getElementById(id).className = `badge ${className}`;
@@ -39,6 +41,7 @@ export function describeTrain(describer, view, timeMs) {
   return [
     createRow([describer.linkTrain(view.train), ...quoteText(view.name)], hasDuration ? `${label} ${isExact ? "" : "≥ "}${formatDuration(timeMs - sinceMs)}` : label, className),
     view.reason ? createElement("div", "muted", prefix, ...describer.describeReason(view.reason)) : "",
+    view.state === "running" && timeMs - sinceMs >= HALT_DELAY_MS ? createElement("div", "warning", `It has not advanced for ${formatDuration(timeMs - sinceMs)}`) : "",
     view.queue_position > 1 ? createElement("div", "muted", `Position ${view.queue_position} in its queue`) : "",
   ];
 }

@@ -29,9 +29,10 @@ function createBlockList(describer, name, blocks = []) {
 
 /** A train may not use every block that it holds. */
 function describeAuthority(describer, train, blocks) {
-  const { permitted_count: permittedCount, is_front_certain: isFrontCertain, reason } = train.chain[0];
+  const { permitted_count: permittedCount, is_front_certain: isFrontCertain, last_answer_ms: lastAnswerMs, reason } = train.chain[0];
+  if (reason?.kind === "silent" && lastAnswerMs === null) return createField("Authority", "unknown");
   if (!permittedCount) return createField("Authority", "none, it must not move");
-  return createField("Authority ends after", describer.linkBlock(blocks[permittedCount - 1]),
+  return createField(reason?.kind === "unknown_beyond_border" ? "Authority includes" : "Authority ends after", describer.linkBlock(blocks[permittedCount - 1]),
     train.authority_ahead_m && isFrontCertain ? `, ${formatCount(train.authority_ahead_m)} m beyond its block` : "",
     ["refused", "unknown_track"].includes(reason?.kind) ? ", unless its permission has lapsed" : "");
 }
@@ -71,15 +72,18 @@ function showRetiredBlock(describer, { block, successors, has_removed_track: has
 /** Each shows the response for its kind, and returns what the map marks: see `TrackMap.selection`. */
 export const SELECTION_PANELS = {
   trains(describer, map, train, timeMs) {
-    const blocks = train.path.map((segment) => map.linkBlocks[segment >>> 1]);
+    const [blocks, detachedBlocks] = [train.path, train.detached_path ?? []].map((path) => path.map((segment) => map.linkBlocks[segment >>> 1]));
+    const { queue_position: queuePosition } = train.chain[0];
     const chainLinks = train.chain.filter((view) => view.front !== null).map((view) => view.front >>> 1);
     showPanel(`Train ${train.chain[0].train}`,
       describeChainEnd(describer, train, timeMs),
       ...(train.chain[0].front !== null ? describeMovement(describer, train, map.linkBlocks[chainLinks[0]], blocks) : []),
       train.yield_order ? createField("Yield order", ...describer.describeYieldOrder(train.yield_order)) : "",
-      createBlockList(describer, `Position ${train.chain[0].queue_position} in the queue for`, train.awaited_blocks),
+      train.removing_areas?.length ? createField("Not yet told of its removal in", ...joinItems(train.removing_areas.map((area) => describer.linkArea(area)))) : "",
+      createBlockList(describer, queuePosition ? `Position ${queuePosition} in the queue for` : "Asks for", train.awaited_blocks),
       createElement("ol", "", ...train.chain.map((view) => createElement("li", "", ...describeTrain(describer, view, timeMs)))),
       createBlockList(describer, "Holds, from its rear", blocks),
+      createBlockList(describer, "Also holds, apart from that path", detachedBlocks),
       createBlockList(describer, "May enter on sight", train.permit),
       createBlockList(describer, "Passage on", train.passages?.map(({ block }) => block)));
     return { blocks: [], chainLinks };

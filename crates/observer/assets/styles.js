@@ -37,7 +37,7 @@ export const TRACK_STYLES = [
 
 /** A link that needs another position of a switch is thin and faint. It keeps its colour, so it hides no occupancy. */
 export const UNSET_STYLE = { label: "Not set", color: "#66768c", width: 1, alpha: 0.45, flag: 1 };
-/** A ring on a block's first link, in drawing order. The overview has only those with a `size`. */
+/** A ring on a block's set link, in drawing order. The overview has only those with a `size`. */
 export const SWITCH_STYLES = [
   { label: "Moving", color: "#ffb000", width: 2, flag: 2, radius: 6, dash: [3, 3] },
   { label: "Clamped", color: "#4db8ff", width: 2, flag: 4, radius: 6, size: 4 },
@@ -51,4 +51,5 @@ export const TRAIN_STYLES = [
   { label: "Waiting", color: "#ffc233", size: 2 },
   { label: "Stopped", color: "#ff7a45", size: 3 },
   { label: "No contact", color: "#e070ff", size: 4 },
+  { label: "Unknown", color: "#b98f94", size: 4 },
 ];

@@ -126,7 +126,7 @@ export class Describer {
       case "unknown": return [block, " has no valid sensor report"];
       case "fenced": return [block, " is fenced after a recovery"];
       case "awaiting_clear": return [block, " was only just released"];
-      case "block_stopped": return [block, " is under a stop order"];
+      case "block_stopped": return [block, " is under a stop order", ...("restriction" in reason ? [", ", this.linkRestriction(reason.restriction)] : [])];
       case "switch": return reason.switch
         ? ["Switch ", createElement("bdi", "", reason.switch.name), " in ", block, ": ", createElement("bdi", "", reason.switch.text)]
         : ["The switches in ", block, " were only just proven"];
@@ -139,6 +139,9 @@ export class Describer {
       case "silent_ahead": return ["Its requests do not reach the next area"];
       case "other_area": return ["It waits for track in another area"];
       case "before_dead_area": return ["Its authority ends at the border of ", this.linkArea(reason.area), ", which is not live"];
+      case "unknown_beyond_border": return ["Its authority in ", this.linkArea(reason.area), ", which is not live, is unknown"];
+      case "awaits_dead_area": return ["It waits for track in ", this.linkArea(reason.area), ", which is not live"];
+      case "not_in_live_areas": return ["It holds nothing in the live areas, and may be in another"];
       case "in_dead_area": return ["It was last seen in ", this.linkArea(reason.area), ", which is not live"];
       default: return [reason.kind];
     }
@@ -161,15 +164,18 @@ export class Describer {
   }
 
   /** Whether a closure is in force, in the words of `vumara dispatch show-restriction`. */
-  describeTrack({ state, block }) {
+  describeTrack(track) {
+    const { state, block, area } = track.other_part ?? track;
     // No link: the sentence changes with every report, and would take the focus with it.
     const name = createElement("bdi", "", this.layout.blockNames[block]);
+    const prefix = track.other_part ? `Clear here, but in ${this.layout.areas[area].name} ` : "";
     switch (state) {
       case "clear": return createElement("div", "good", "In force");
-      case "held": return createElement("div", "warning", "NOT YET IN FORCE: ", name, " is held");
-      case "occupied": return createElement("div", "critical", "NOT PROTECTED: ", name, " is occupied");
-      case "unknown": return createElement("div", "critical", "NOT PROTECTED: ", name, " has no valid report");
-      default: return createElement("div", "critical", "NOT PROTECTED: all its blocks are retired");
+      case "held": return createElement("div", "warning", `${prefix}NOT YET IN FORCE: `, name, " is held");
+      case "occupied": return createElement("div", "critical", `${prefix}NOT PROTECTED: `, name, " is occupied");
+      case "unknown": return createElement("div", "critical", `${prefix}NOT PROTECTED: `, name, " has no valid report");
+      case "not_live": return createElement("div", "warning", `${prefix}UNKNOWN: that area is not live`);
+      default: return createElement("div", "critical", `${prefix}NOT PROTECTED: all its blocks are retired`);
     }
   }
 }

@@ -46,7 +46,7 @@ pub const DEAD: u8 = 1 << 7;
 // The bits of a link. `assets/styles.js` relies on the values.
 /// A switch is in another position than the link needs.
 pub const LINK_UNSET: u8 = 1;
-// A block's first link has at most one of these, for all its switches.
+// A block's first set link, or else its first link, has at most one of these, for all its switches.
 pub const LINK_MOVING: u8 = 1 << 1;
 pub const LINK_CLAMPED: u8 = 1 << 2;
 pub const LINK_FAILED: u8 = 1 << 3;
@@ -54,7 +54,7 @@ pub const LINK_FAILED: u8 = 1 << 3;
 #[derive(Serialize, Deserialize)]
 pub struct AreaReport {
     /// The state of the replicas and the audit log, with `cluster_id`, `layout_digest`, `age_ms`,
-    /// `fault_margin` and `error`.
+    /// `fault_margin` and `error`. Its `replicas` may have `alarms` and `is_refusing`.
     pub health: Value,
     /// `None` until the observer has executed a batch.
     pub railway: Option<AreaRailway>,
@@ -84,6 +84,11 @@ pub struct AreaRailway {
     /// The most urgent first.
     pub restrictions: Vec<Value>,
     pub stop_all: Option<u32>,
+    #[serde(default)]
+    pub permission_lifetime_ms: Option<u64>,
+    /// Whether sensors may not yet have reported what changed during an outage.
+    #[serde(default)]
+    pub has_outdated_reports: bool,
 }
 
 /// A train's row in a list.
@@ -134,6 +139,15 @@ pub struct TrainPart {
     /// The segments of `path` that it may enter on sight.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub on_sight_segments: Vec<SegmentId>,
+    /// The segments of `path` whose occupancy has ended within 30 s.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub vacated_segments: Vec<SegmentId>,
+    /// The last segment that it queues for here, if it also waits in another area (rule 29).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub awaited_exit: Option<SegmentId>,
+    /// Whether the area's last reply, also that to an open, has told the train of its removal.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_removal_told: bool,
     /// Why its request was not granted in full.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub obstruction: Option<Obstruction>,

@@ -22,6 +22,9 @@ pub struct MapLayout {
     /// `None` for a retired block.
     pub block_names: Vec<Option<String>>,
     pub block_lengths_m: Vec<u32>,
+    /// [`Layout::compute_safe_length_m`] of each link, rounded down. Release 0.4.0 serves none.
+    #[serde(default)]
+    pub link_lengths_dm: Vec<u64>,
     pub retired_block_names: Vec<(u32, String)>,
     pub stations: BTreeMap<String, Vec<u32>>,
     pub borders: Vec<MapBorder>,
@@ -71,6 +74,9 @@ impl MapLayout {
                 .map(|it| (!layout.is_retired(it)).then(|| escape_name(layout.block_name(it))))
                 .collect(),
             block_lengths_m: Vec::from_iter(layout.blocks().map(|it| layout.block_length_m(it))),
+            link_lengths_dm: iter_links()
+                .map(|it| (layout.compute_safe_length_m(it) * 10.0) as u64)
+                .collect(),
             retired_block_names: (layout.blocks().zip(initial_names.chain(added_names)))
                 .filter(|&(block, _)| layout.is_retired(block))
                 .map(|(block, name)| (block.0, escape_name(name)))
@@ -82,6 +88,17 @@ impl MapLayout {
 
     pub fn get_block(&self, segment: SegmentId) -> BlockId {
         BlockId(self.link_blocks[segment.0 as usize / 2])
+    }
+
+    /// Returns at most the length of `segment`. A block's length is that of its longest link.
+    pub fn get_safe_length_m(&self, segment: SegmentId) -> f64 {
+        let (link, block) = (segment.index() / 2, self.get_block(segment));
+        let count_links = || self.link_blocks.iter().filter(|&&it| it == block.0).count();
+        match self.link_lengths_dm.get(link) {
+            Some(&length_dm) => length_dm as f64 / 10.0,
+            None if count_links() == 1 => self.block_lengths_m[block.index()].into(),
+            None => 0.0,
+        }
     }
 
     /// Little-endian words: the link count, each link's block, the index of each link's first point,

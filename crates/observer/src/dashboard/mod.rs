@@ -39,7 +39,7 @@ use serde_json::{Value, json};
 use vumara_authority::{Configuration, Layout};
 use vumara_change::PublishedChange;
 use vumara_config::ClusterConfig;
-use vumara_protocol::Digest;
+use vumara_protocol::{Digest, MATCH_QUORUM};
 use vumara_service::ClusterSummary;
 
 use crate::ObserverOptions;
@@ -163,6 +163,10 @@ impl Dashboard {
         let FollowerStatus { log, sources, .. } = self.follower.lock().clone();
         let summary = self.summary.lock().clone();
         let replicas = summary.iter().flat_map(|summary| &summary.replicas);
+        // Replicas that the observer cannot reach may be healthy.
+        let known_count = (replicas.clone().zip(&sources))
+            .filter(|(replica, source)| replica.status.is_some() || source.is_refusing)
+            .count();
         let replicas: Vec<_> = (replicas.zip(sources))
             .map(|(replica, source)| {
                 json!({
@@ -178,6 +182,7 @@ impl Dashboard {
                     "alarms": replica.status.as_ref().map(|status| &status.alarms),
                     "disconnected_peers": replica.status.as_ref().map(|status| &status.disconnected_peers),
                     "error": replica.error.as_ref().or(source.error.as_ref()),
+                    "is_refusing": source.is_refusing,
                     "invalid_response_count": source.invalid_response_count,
                 })
             })
@@ -190,7 +195,7 @@ impl Dashboard {
             "age_ms": age_ms,
             "stale_age_ms": STALE_AGE_MS,
             "error": error,
-            "fault_margin": summary.as_ref().map(|summary| summary.fault_margin),
+            "fault_margin": summary.as_ref().filter(|_| known_count >= MATCH_QUORUM).map(|summary| summary.fault_margin),
             "has_heard_devices": summary.as_ref().map(|summary| summary.has_heard_devices),
             "replicas": replicas,
             "audit": {

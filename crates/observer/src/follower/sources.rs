@@ -22,6 +22,8 @@ const MAX_QUEUED_REQUESTS: usize = 32;
 pub struct SourceStatus {
     /// Why the last request failed.
     pub error: Option<String>,
+    /// Whether that was a refused connection. Unlike a timeout, it shows that the replica is down.
+    pub is_refusing: bool,
     pub invalid_response_count: u64,
 }
 
@@ -119,6 +121,8 @@ impl Sources {
             }
         }
         source.status.error = error;
+        source.status.is_refusing =
+            (result.as_ref()).is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused);
         Some((replica, result.ok()))
     }
 

@@ -339,3 +339,31 @@ fn a_wait_for_a_withheld_block_is_no_cycle() {
     assert_eq!(state["railway"]["cycles"], json!([]));
     observer.stop();
 }
+
+#[test]
+fn an_occupancy_after_an_outage_is_an_alarm_only_if_the_train_is_still_behind_it() {
+    for has_advanced in [true, false] {
+        let script = start_replicas([Correct; 7]);
+        // Train 0 holds blocks 0 to 2. After the outage, block 2 reports before the other two.
+        let get_label_ms = |height| get_time_ms(height + if height > 10 { 30 } else { 0 });
+        script.write().chain.build_batches(get_label_ms, |height| {
+            let mut inputs = list_inputs(height);
+            inputs.retain(|input| height <= 10 || input.header.kind == InputKind::Report);
+            if height > 10 {
+                inputs[2].header.value = SensorState::Occupied as u8;
+            }
+            if height > 12 && has_advanced {
+                inputs[0].header.value = SensorState::Clear as u8;
+            }
+            inputs
+        });
+        script.write().final_height = 10;
+        let observer = Observer::start(&script);
+        observer.wait_for_height(10);
+        script.write().final_height = 20;
+        let state = observer.wait_for_height(20);
+        let alarm = (!has_advanced).then(|| json!({ "kind": "occupancy_ahead", "block": 2 }));
+        assert_eq!(state["railway"]["alarms"], json!(alarm.as_slice()));
+        observer.stop();
+    }
+}

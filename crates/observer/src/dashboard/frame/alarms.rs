@@ -3,17 +3,36 @@
 //! An occupancy in a train's path, beyond a clear block ahead of it, is an alarm unless the train
 //! has a passage there. That is checked in every batch, and stays listed for 30 s after it ends. A
 //! disturbed sensor raises no alarm while its block is fenced.
+//!
+//! Trains run on during an outage, and their sensors' reports then arrive in any order. So an
+//! occupancy in the first 5 s after one is an alarm only if the train is still behind it afterwards.
 
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use vumara_authority::{BlockId, BlockRecord, Fence, TrainId};
+use vumara_authority::{BlockId, BlockRecord, Fence, SegmentId, TrainId};
 
 use super::{Frame, OccupancyTracker};
-use crate::dashboard::trains::iter_occupancies_ahead;
+use crate::dashboard::STALE_AGE_MS;
+use crate::dashboard::trains::{find_front, iter_occupancies_ahead};
 
 /// How long the alarm of an occupancy ahead of a train outlasts it, so that a short one is seen.
-const ALARM_RETENTION_MS: u64 = 30_000;
+pub const ALARM_RETENTION_MS: u64 = 30_000;
+/// How long the sensors may take after an outage to report what has changed during it.
+const REPORT_DELAY_MS: u64 = 5_000;
+
+/// What a frame retains of earlier occupancies. Each time is that of a batch.
+#[derive(Default)]
+pub(super) struct Occupancies {
+    /// When each block was last occupied ahead of its train.
+    ahead_at_ms: BTreeMap<BlockId, u64>,
+    /// When an outage ended, for `REPORT_DELAY_MS`.
+    pub outage_end_ms: Option<u64>,
+    /// The occupancies ahead of each train since then.
+    deferred_at_ms: BTreeMap<(TrainId, BlockId), u64>,
+    /// When an occupancy ended on a segment that its train still holds.
+    pub vacated_at_ms: BTreeMap<(TrainId, SegmentId), u64>,
+}
 
 /// In descending order of urgency.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -48,13 +67,21 @@ impl Frame {
             .is_ok()
     }
 
+    /// Returns whether `train` holds `block` ahead of its front.
+    fn is_ahead(&self, train: TrainId, block: BlockId) -> bool {
+        let path = self.list_path(train);
+        let front = find_front(path.iter().map(|&it| self.get_detection(it)));
+        path.iter().skip(front.index + 1).any(|&it| it == block)
+    }
+
     /// `tracker` has the batches since `previous`.
-    pub(super) fn collect_occupancies_ahead(
+    pub(super) fn collect_occupancies(
         &self,
         previous: Option<&Self>,
         tracker: OccupancyTracker,
-    ) -> BTreeMap<BlockId, u64> {
-        let now_ms = self.batch.time_ms;
+    ) -> Occupancies {
+        let (now_ms, empty) = (self.batch.time_ms, Occupancies::default());
+        let earlier = previous.map_or(&empty, |it| &it.occupancies);
         let mut occupancies = tracker.occupied_at_ms;
         // Dispatchers who permit a passage know of the occupancy.
         occupancies
@@ -64,17 +91,51 @@ impl Frame {
             let indexes = iter_occupancies_ahead(path.iter().map(|&it| self.get_detection(it)));
             occupancies.extend(indexes.map(|index| ((train, path[index]), now_ms)));
         }
-        let mut times_ms = (previous.map(|it| it.occupied_ahead_at_ms.clone())).unwrap_or_default();
+        let outage_end_ms = previous
+            .is_some_and(|it| it.batch.time_ms.abs_diff(now_ms) > STALE_AGE_MS)
+            .then_some(now_ms)
+            .or(earlier
+                .outage_end_ms
+                .filter(|it| it.abs_diff(now_ms) <= REPORT_DELAY_MS));
+        let mut deferred_at_ms = earlier.deferred_at_ms.clone();
+        deferred_at_ms.retain(|&(train, block), _| self.is_ahead(train, block));
+        if outage_end_ms.is_some() {
+            let is_new = |&(_, block): &_, _: &mut _| !earlier.ahead_at_ms.contains_key(&block);
+            deferred_at_ms.extend(occupancies.extract_if(.., is_new));
+        } else {
+            deferred_at_ms.append(&mut occupancies);
+            std::mem::swap(&mut deferred_at_ms, &mut occupancies);
+        }
+        let mut ahead_at_ms = earlier.ahead_at_ms.clone();
         for ((train, block), time_ms) in occupancies {
             if !self.has_passage(train, block) {
-                let last_ms = times_ms.entry(block).or_default();
+                let last_ms = ahead_at_ms.entry(block).or_default();
                 *last_ms = time_ms.max(*last_ms);
             }
         }
-        times_ms.retain(|&block, time_ms| {
-            now_ms.abs_diff(*time_ms) <= ALARM_RETENTION_MS && !self.layout.is_retired(block)
+        let is_recent = |time_ms: u64| now_ms.abs_diff(time_ms) <= ALARM_RETENTION_MS;
+        ahead_at_ms.retain(|&block, time_ms| is_recent(*time_ms) && !self.layout.is_retired(block));
+        let get_path = |train: TrainId| &self.snapshot.trains[train.0 as usize].path;
+        let mut vacated_at_ms = earlier.vacated_at_ms.clone();
+        vacated_at_ms.extend(
+            tracker
+                .vacated_blocks
+                .into_iter()
+                .filter_map(|(train, block)| {
+                    let segment = (get_path(train).iter())
+                        .find(|&&it| self.layout.segment_block(it) == block)?;
+                    Some(((train, *segment), now_ms))
+                }),
+        );
+        vacated_at_ms.retain(|(train, segment), time_ms| {
+            is_recent(*time_ms) && get_path(*train).contains(segment)
         });
-        times_ms
+        Occupancies {
+            ahead_at_ms,
+            outage_end_ms,
+            deferred_at_ms,
+            vacated_at_ms,
+        }
     }
 
     fn find_fence(&self, block: BlockId) -> Option<&Fence> {
@@ -96,7 +157,7 @@ impl Frame {
                 .binary_search_by_key(&block, |release| release.block)
                 .is_ok()
         };
-        let occupied_ahead_at_ms = self.occupied_ahead_at_ms.get(&block);
+        let occupied_ahead_at_ms = self.occupancies.ahead_at_ms.get(&block);
         match self.snapshot.blocks[block.0 as usize] {
             BlockRecord::Occupied if occupied_ahead_at_ms == Some(&self.batch.time_ms) => {
                 Some(Alarm::OccupancyAhead)

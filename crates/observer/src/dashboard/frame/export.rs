@@ -2,13 +2,13 @@
 
 use serde::de::DeserializeOwned;
 use serde_json::json;
-use vumara_authority::{BlockId, HeldBlock, TrainId};
+use vumara_authority::{BlockId, HeldBlock, SegmentId, Ticket, TrainId};
 
 use super::{Frame, TrainView};
 use crate::dashboard::interface::{
     AreaRailway, Obstruction, TrainDetails, TrainPart, TrainSummary,
 };
-use crate::dashboard::trains::list_speed_limits;
+use crate::dashboard::trains::{Reason, list_speed_limits};
 
 impl Frame {
     pub fn export_railway(&self) -> AreaRailway {
@@ -33,6 +33,8 @@ impl Frame {
             held_closure_count: self.read_overview("held_closure_count"),
             restrictions: self.read_overview("restrictions"),
             stop_all: self.read_overview("stop_all"),
+            permission_lifetime_ms: Some(self.permission_lifetime_ms),
+            has_outdated_reports: self.occupancies.outage_end_ms.is_some(),
         }
     }
 
@@ -56,7 +58,16 @@ impl Frame {
                 self.explain_switch_stop(self.layout.segment_block(it))?
             ))
         });
+        let vacated = (self.occupancies.vacated_at_ms)
+            .range((train, SegmentId(0))..=(train, SegmentId(u32::MAX)));
+        let awaits_other_area =
+            |ticket: &&Ticket| ticket.is_paused || condition.obstruction == Some(Reason::OtherArea);
+        let last_entry =
+            (self.find_ticket(train).filter(awaits_other_area)).and_then(|it| it.entries.last());
         Some(TrainPart {
+            vacated_segments: vacated.map(|(&(_, segment), _)| segment).collect(),
+            awaited_exit: last_entry.map(|entry| entry.segment),
+            is_removal_told: view.is_removal_told,
             summary: self.summarize_train(train),
             details: self.collect_details(train),
             path: self.snapshot.trains[train.0 as usize].path.clone(),

@@ -6,7 +6,6 @@ mod occupancies;
 mod responses;
 mod switches;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -14,8 +13,8 @@ use hyper::body::Bytes;
 use serde_json::Value;
 use vumara_authority::{
     BlockId, BlockRecord, ClaimKind, Configuration, Detection, Encoding, Holder, Layout, Outcome,
-    Restriction, RestrictionId, RestrictionRecord, SegmentId, Snapshot, TrainId, TrainReply,
-    YieldOrder,
+    Restriction, RestrictionId, RestrictionRecord, SegmentId, Snapshot, Ticket, TrainId,
+    TrainReply, YieldOrder,
 };
 use vumara_change::TrackState;
 use vumara_execution::StateMachine;
@@ -25,8 +24,11 @@ use super::clock::ClockSamples;
 use super::queue::Queues;
 use super::refusals::RefusedSegments;
 use super::trains::{
-    Dependency, Reason, Since, TrainCondition, TrainGraph, TrainNode, TrainState, find_front,
+    Dependency, Reason, Since, TrainCondition, TrainGraph, TrainNode, TrainState, confirm_blocks,
+    find_front,
 };
+pub use alarms::ALARM_RETENTION_MS;
+use alarms::Occupancies;
 pub use occupancies::OccupancyTracker;
 use switches::PendingCommands;
 pub use switches::SwitchCounts;
@@ -38,6 +40,8 @@ struct TrainView {
     condition: TrainCondition,
     /// The segment with the train's front, as far as the sensors tell.
     front: Option<SegmentId>,
+    /// `front`, or the next segment if a failed sensor may hide the train there.
+    max_front: Option<SegmentId>,
     is_front_certain: bool,
     /// As in `ShowTrainDetails`.
     queue_position: usize,
@@ -47,6 +51,8 @@ struct TrainView {
     last_answer_ms: Option<u64>,
     /// The reply to its last request, if the observer has seen it.
     reply: Option<TrainReply>,
+    /// Whether its last reply, also that to an open, has told it of its removal.
+    is_removal_told: bool,
 }
 
 impl TrainView {
@@ -71,10 +77,10 @@ pub struct Frame {
     snapshot: Snapshot,
     clock_samples: ClockSamples,
     report_max_age_ms: u64,
+    permission_lifetime_ms: u64,
     holders: Vec<Option<Holder>>,
     queues: Queues,
-    /// The last batch time at which each block was occupied ahead of its train.
-    occupied_ahead_at_ms: BTreeMap<BlockId, u64>,
+    occupancies: Occupancies,
     trains: Vec<TrainView>,
     graph: TrainGraph,
 }
@@ -120,11 +126,12 @@ impl Frame {
                 previous.map(|it| &it.pending_commands),
             ),
             queues: Queues::new(&layout, &snapshot.tickets),
-            occupied_ahead_at_ms: BTreeMap::new(),
+            occupancies: Occupancies::default(),
             layout,
             snapshot,
             clock_samples,
             report_max_age_ms: configuration.parameters.report_max_age_ms,
+            permission_lifetime_ms: configuration.parameters.permission_lifetime_ms,
             holders,
             trains: Vec::new(),
             graph: TrainGraph::default(),
@@ -142,7 +149,7 @@ impl Frame {
             .collect::<Result<_>>()?;
         let nodes = frame.trains.iter().map(|view| frame.build_node(view));
         frame.graph = TrainGraph::new(nodes.collect(), frame.batch.time_ms);
-        frame.occupied_ahead_at_ms = frame.collect_occupancies_ahead(previous, tracker);
+        frame.occupancies = frame.collect_occupancies(previous, tracker);
         let mut alarms = frame.list_sensor_alarms();
         frame.map = frame.encode_map(&alarms).into();
         let switches = frame.summarize_switches();
@@ -168,10 +175,12 @@ impl Frame {
         let previous_view = previous.and_then(|frame| frame.trains.get(train.0 as usize));
         let mut last_answer_ms = answer.as_ref().map(|answer| answer.batch_time_ms);
         let mut reply = answer
-            .map(|answer| TrainReply::decode(&answer.decision))
+            .map(|answer| TrainReply::decode(&answer.decision).map(confirm_blocks))
             .transpose()?;
-        // Opening a session renews no permission, and its reply shows no block as clear.
-        if (reply.as_ref()).is_some_and(|reply| reply.outcome == Outcome::Described) {
+        let is_removal_told = reply.as_ref().is_some_and(|reply| reply.is_removed);
+        // Opening a session renews no permission, and its reply shows no block as clear. Revoking
+        // keys deletes the answer, and ends no permission.
+        if (reply.as_ref()).is_none_or(|reply| reply.outcome == Outcome::Described) {
             let has_same_path = |reply: &TrainReply| {
                 (reply.authority.iter().map(|held| &held.segment)).eq(&record.path)
             };
@@ -193,6 +202,15 @@ impl Frame {
             {
                 Reason::ExtensionStopped { restriction }
             }
+            Reason::Closed { block, restriction }
+                if (self.find_restriction(restriction))
+                    .is_some_and(|it| is_block_stop(it, block)) =>
+            {
+                Reason::BlockStopped {
+                    block,
+                    restriction: Some(restriction),
+                }
+            }
             Reason::UnknownTrack { .. } => Reason::UnknownTrack {
                 block: (device.and_then(|device| refused_segments.get_segment(device)))
                     .filter(|segment| segment.0 < self.layout.segment_count())
@@ -200,9 +218,32 @@ impl Frame {
                     .filter(|&block| self.layout.is_retired(block)),
             },
             Reason::Unknown { block } if self.is_fenced(block) => Reason::Fenced { block },
-            Reason::BlockStopped { block } => self.explain_switch_stop(block).unwrap_or(reason),
+            Reason::BlockStopped { block, .. } => {
+                self.explain_switch_stop(block)
+                    .unwrap_or_else(|| Reason::BlockStopped {
+                        block,
+                        restriction: self.find_block_stop(block),
+                    })
+            }
             reason => reason,
         };
+        // The rules name a passing train first, although the clamp will still be there after it.
+        let mut queue_position = self.queues.compute_position(train);
+        if let Some(
+            Reason::Held { .. }
+            | Reason::Occupied { .. }
+            | Reason::AwaitingClear { .. }
+            | Reason::Clamped { .. },
+        ) = condition.obstruction
+            && let Some(block) = self
+                .find_ticket(train)
+                .and_then(|it| self.find_opposed_clamp(it))
+        {
+            if condition.reason == condition.obstruction {
+                condition.reason = Some(Reason::Clamped { block });
+            }
+            (condition.obstruction, queue_position) = (Some(Reason::Clamped { block }), 0);
+        }
         condition.reason = condition.reason.map(explain_reason);
         condition.obstruction = condition.obstruction.map(explain_reason);
         // As before a failed sensor, it waits: `Stopped` means an order.
@@ -226,14 +267,23 @@ impl Frame {
             self.batch.time_ms,
             previous.map(|frame| frame.batch.time_ms),
         );
+        let since = unchanged.map_or(new_since, |view| view.since);
+        let duration_ms = self.batch.time_ms.saturating_sub(since.time_ms);
+        // A train that has not entered the area cannot be told from an obstacle on its path.
+        let may_be_outside = record.path.first().is_some_and(|&segment| {
+            self.is_entering(segment)
+                && self.get_detection(self.layout.segment_block(segment)) == Detection::Clear
+        });
         Ok(TrainView {
+            is_front_certain: position.is_certain(condition.state, duration_ms) && !may_be_outside,
             train,
             name: self.snapshot.find_name(train).map(escape_text),
             condition,
             front,
-            is_front_certain: position.is_certain,
-            queue_position: self.queues.compute_position(train),
-            since: unchanged.map_or(new_since, |view| view.since),
+            max_front: record.path.get(position.max_index).copied(),
+            queue_position,
+            since,
+            is_removal_told,
             last_answer_ms,
             reply,
         })
@@ -266,6 +316,24 @@ impl Frame {
     fn find_restriction(&self, id: RestrictionId) -> Option<&RestrictionRecord> {
         let records = &self.snapshot.restrictions;
         Some(&records[records.binary_search_by_key(&id, |it| it.id).ok()?])
+    }
+
+    fn find_ticket(&self, train: TrainId) -> Option<&Ticket> {
+        let tickets = &self.snapshot.tickets;
+        Some(&tickets[tickets.binary_search_by_key(&train, |it| it.train).ok()?])
+    }
+
+    fn find_block_stop(&self, block: BlockId) -> Option<RestrictionId> {
+        let mut records = self.snapshot.restrictions.iter();
+        Some(records.find(|record| is_block_stop(record, block))?.id)
+    }
+
+    /// Returns whether `segment` starts at a border.
+    fn is_entering(&self, segment: SegmentId) -> bool {
+        (self
+            .layout
+            .boundary_border(self.layout.segment_entry(segment)))
+        .is_some()
     }
 
     fn is_closure(&self, id: RestrictionId) -> bool {
@@ -329,12 +397,17 @@ impl Frame {
             state: condition.state,
             since_ms: view.since.time_ms,
             front: view.front,
-            front_block: view.front.map(|front| self.layout.segment_block(front)),
+            front_blocks: [view.front, view.max_front]
+                .map(|it| Some(self.layout.segment_block(it?))),
             named_train: condition.reason.as_ref().and_then(Reason::get_named_train),
             awaited_train,
             dependency,
         }
     }
+}
+
+fn is_block_stop(record: &RestrictionRecord, block: BlockId) -> bool {
+    matches!(&record.restriction, Restriction::StopBlocks { blocks } if blocks.binary_search(&block).is_ok())
 }
 
 fn escape_text(text: &str) -> String {

@@ -19,6 +19,8 @@ pub struct OccupancyTracker {
     last_holders: HashMap<BlockId, TrainId>,
     /// The last batch time at which each block was occupied ahead of each train.
     pub(super) occupied_at_ms: BTreeMap<(TrainId, BlockId), u64>,
+    /// The blocks whose occupancy has ended, each with its holder at that time.
+    pub(super) vacated_blocks: BTreeSet<(TrainId, BlockId)>,
 }
 
 impl OccupancyTracker {
@@ -40,9 +42,16 @@ impl OccupancyTracker {
                 let (block, state) = (BlockId(index), input.header.value & REPORT_STATE_MASK);
                 let detection = [Clear, Occupied, Unknown, Occupied][usize::from(state)];
                 cleared_blocks.extend((state == REPORT_CLEAR_AFTER_OCCUPIED).then_some(block));
-                if detection != self.get_detection(frame, block) {
+                let previous = self.get_detection(frame, block);
+                if detection != previous {
                     self.detections.insert(block, detection);
                     trains.extend(self.find_holder(frame, block));
+                }
+                if state == REPORT_CLEAR_AFTER_OCCUPIED
+                    || (previous, detection) == (Occupied, Clear)
+                {
+                    (self.vacated_blocks)
+                        .extend(self.find_holder(frame, block).map(|it| (it, block)));
                 }
             }
         }

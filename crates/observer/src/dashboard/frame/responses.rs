@@ -13,6 +13,7 @@ use crate::audit::get_restricted_blocks;
 use crate::dashboard::interface::{
     ALARM, CLOSED, HELD, OCCUPIED, SPEED_LIMITED, STOPPED, UNKNOWN, hash_names,
 };
+use crate::dashboard::trains::compute_length_ahead_m;
 use crate::dashboard::{MAX_LIST_LENGTH, MAX_LISTED_RESTRICTION_COUNT, limit_list};
 
 /// The order of the list of restrictions.
@@ -141,16 +142,10 @@ impl Frame {
         let (chain, is_cycle) = self.graph.list_chain(train)?;
         let view = &self.trains[train.0 as usize];
         let record = &self.snapshot.trains[train.0 as usize];
-        let authority_ahead_m: u64 = (record.path.iter())
-            .take(view.condition.permitted_count)
-            .skip_while(|&&segment| Some(segment) != view.front)
-            .skip(1)
-            .map(|&segment| {
-                self.layout
-                    .block_length_m(self.layout.segment_block(segment))
-            })
-            .map(u64::from)
-            .sum();
+        let permitted = (record.path.iter().copied()).take(view.condition.permitted_count);
+        let authority_ahead_m = compute_length_ahead_m(permitted, view.front, |segment| {
+            self.layout.compute_safe_length_m(segment)
+        });
         let mut description = json!(self.collect_details(train));
         description["chain"] = chain
             .iter()

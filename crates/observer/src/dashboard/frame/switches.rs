@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
-use vumara_authority::{BlockId, Restriction, SegmentId, Serial, SwitchRecord};
+use vumara_authority::{BlockId, SegmentId, Serial, SwitchRecord, Ticket};
 
 use super::alarms::Alarm;
 use super::{Frame, escape_text};
-use crate::audit::get_restricted_blocks;
 use crate::dashboard::interface::{LINK_CLAMPED, LINK_FAILED, LINK_MOVING, LINK_UNSET};
 use crate::dashboard::trains::Reason;
 use crate::switches::{BlockSwitches, SwitchState, SwitchStatus};
@@ -121,7 +120,7 @@ impl Frame {
 
         let is_moving =
             |it: &SwitchStatus| matches!(it.state, SwitchState::Moving | SwitchState::Commanded);
-        let mut block_flag = match (failed_count, clamped_count) {
+        let block_flag = match (failed_count, clamped_count) {
             (1.., _) => LINK_FAILED,
             (_, 1..) => LINK_CLAMPED,
             _ if statuses.iter().any(is_moving) => LINK_MOVING,
@@ -135,10 +134,30 @@ impl Frame {
                     .is_some_and(|it| it != needed.position_index)
             })
         };
-        for segment in self.layout.block_segments(block).step_by(2) {
-            summary.link_flags[segment.index() / 2] =
-                std::mem::take(&mut block_flag) | if is_unset(segment) { LINK_UNSET } else { 0 };
+        let list_links = || self.layout.block_segments(block).step_by(2);
+        for segment in list_links().filter(|&it| is_unset(it)) {
+            summary.link_flags[segment.index() / 2] = LINK_UNSET;
         }
+        if let Some(segment) = list_links().min_by_key(|&it| is_unset(it)) {
+            summary.link_flags[segment.index() / 2] |= block_flag;
+        }
+    }
+
+    /// Returns the first block in which `ticket` needs another position of a clamped switch.
+    pub(super) fn find_opposed_clamp(&self, ticket: &Ticket) -> Option<BlockId> {
+        let records = &self.snapshot.switches;
+        ticket.entries.iter().find_map(|entry| {
+            let block = self.layout.segment_block(entry.segment);
+            let record = &records[records.binary_search_by_key(&block, |it| it.block).ok()?];
+            let needs = self.layout.segment_switch_positions(entry.segment);
+            let is_opposed = record.clamps.iter().any(|clamp| {
+                (needs.iter()).any(|it| {
+                    it.switch_index == clamp.switch_index
+                        && it.position_index != clamp.position_index
+                })
+            });
+            is_opposed.then_some(block)
+        })
     }
 
     pub(super) fn describe_switches(&self, block: BlockId) -> Value {
@@ -153,17 +172,15 @@ impl Frame {
         if !self.controls_switches || self.layout.block_switches(block).is_empty() {
             return None;
         }
-        let has_stop_order = self.snapshot.restrictions.iter().any(|record| {
-            matches!(record.restriction, Restriction::StopBlocks { .. })
-                && (get_restricted_blocks(&record.restriction).binary_search(&block)).is_ok()
-        });
-        (!has_stop_order).then(|| Reason::Switch {
-            block,
-            switch: self
-                .get_switches(block)
-                .find_unproven_switch()
-                .map(describe_status),
-        })
+        self.find_block_stop(block)
+            .is_none()
+            .then(|| Reason::Switch {
+                block,
+                switch: self
+                    .get_switches(block)
+                    .find_unproven_switch()
+                    .map(describe_status),
+            })
     }
 }
 

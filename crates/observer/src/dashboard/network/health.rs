@@ -1,6 +1,8 @@
 //! Whether an area's last report is current, and why not.
 
 use serde_json::{Value, json};
+use vumara_protocol::{AGREEMENT_QUORUM, REPLICA_COUNT};
+use vumara_service::Alarm;
 
 use super::poller::AreaView;
 use crate::dashboard::STALE_AGE_MS;
@@ -25,7 +27,16 @@ impl AreaHealth {
         // The report of a live area is up to one poll old.
         let is_observer_responding =
             is_current || (view.error.is_none() && elapsed_ms <= STALE_AGE_MS / 2);
+        // A timeout proves nothing, since only the observer may be cut off.
+        let replicas = || health["replicas"].as_array().into_iter().flatten();
+        let refusing_count = replicas().filter(|it| it["is_refusing"] == true).count();
+        let stalled_count = (replicas().filter(|it| it["is_refusing"] != true))
+            .filter_map(|it| it["alarms"].as_array())
+            .filter(|alarms| alarms.iter().any(|it| it == Alarm::NoQuorum.as_str()))
+            .count();
+        let dead = || ("dead", "Its cluster has no quorum.".to_owned());
         let failure = match (&view.error, health["error"].as_str()) {
+            _ if is_current && refusing_count == REPLICA_COUNT => Some(dead()),
             _ if is_current => None,
             (Some(error), _) => Some((
                 "cut_off",
@@ -36,18 +47,10 @@ impl AreaHealth {
                 format!("Its observer at {address} does not respond."),
             )),
             (_, Some(error)) => Some(("cut_off", format!("Its observer cannot continue: {error}"))),
-            _ if health["fault_margin"]
-                .as_i64()
-                .is_some_and(|margin| margin < 0) =>
-            {
-                Some((
-                    "dead",
-                    "Its cluster has no quorum, or its observer cannot reach it.".into(),
-                ))
-            }
+            _ if refusing_count + stalled_count > REPLICA_COUNT - AGREEMENT_QUORUM => Some(dead()),
             _ => Some((
                 "cut_off",
-                "Its observer receives no new batches, or is behind.".into(),
+                "Its observer gets no batches from the replicas, or is behind.".into(),
             )),
         };
         Self {
@@ -59,6 +62,10 @@ impl AreaHealth {
 
     pub fn is_live(&self) -> bool {
         self.failure.is_none()
+    }
+
+    pub fn is_dead(&self) -> bool {
+        matches!(self.failure, Some(("dead", _)))
     }
 
     /// The area's entry of `/api/state`. It has the observer's own report only if that is current.

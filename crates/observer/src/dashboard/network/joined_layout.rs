@@ -122,9 +122,9 @@ impl JoinedLayout {
         self.to_joined_block(area, layout.get_block(SegmentId(segment.0 - first_segment)))
     }
 
-    pub fn get_length_m(&self, segment: SegmentId) -> u32 {
-        let (area, index) = self.locate_block(self.get_block(segment));
-        self.areas[area].layout.block_lengths_m[index]
+    pub fn get_safe_length_m(&self, segment: SegmentId) -> f64 {
+        let range = &self.areas[self.find_area(segment)];
+        (range.layout).get_safe_length_m(SegmentId(segment.0 - range.first_segment))
     }
 
     /// Returns the border at which the joined `segment` starts.

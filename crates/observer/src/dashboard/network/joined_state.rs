@@ -9,13 +9,15 @@ use hyper::body::Bytes;
 use serde_json::{Value, json};
 use vumara_authority::{BlockId, TrainId};
 
+use super::closures::PendingClosures;
 use super::health::AreaHealth;
 use super::joined_layout::{JoinedLayout, RESTRICTIONS_PER_AREA};
-use super::joined_train::{JoinedTrain, TrainJoiner};
+use super::joined_train::{AreaState, JoinedTrain, TrainJoiner};
+use super::occupancies::BorderOccupancies;
 use super::poller::AreaView;
 use crate::dashboard::http::{BINARY, Content, Refusal, Site, TEXT, encode_json, parse_index};
 use crate::dashboard::interface::{AreaRailway, DEAD, hash_names};
-use crate::dashboard::trains::TrainGraph;
+use crate::dashboard::trains::{TrainGraph, compute_length_ahead_m};
 use crate::dashboard::{MAX_LIST_LENGTH, MAX_LISTED_RESTRICTION_COUNT, STALE_AGE_MS};
 
 /// In descending order of urgency. A kind of a later release comes first.
@@ -45,6 +47,25 @@ pub struct JoinedState {
     trains: Vec<JoinedTrain>,
     graph: TrainGraph,
     map: Bytes,
+    occupancies: BorderOccupancies,
+    /// The kinds of their alarms that no area lists.
+    border_alarms: BTreeMap<BlockId, &'static str>,
+    pending_closures: PendingClosures,
+}
+
+/// No area's name of a train is known to be the newest, so it has all of them.
+fn join_train_names<'a>(railways: impl Iterator<Item = &'a AreaRailway>) -> BTreeMap<u32, String> {
+    let mut names = BTreeMap::<_, Vec<&str>>::new();
+    for (train, name) in railways.flat_map(|it| &it.train_names) {
+        let names = names.entry(*train).or_default();
+        if !names.contains(&name.as_str()) {
+            names.push(name);
+        }
+    }
+    (names
+        .into_iter()
+        .map(|(train, names)| (train, names.join(" / "))))
+    .collect()
 }
 
 impl JoinedState {
@@ -52,43 +73,53 @@ impl JoinedState {
         layout: Arc<JoinedLayout>,
         views: Vec<AreaView>,
         allowed_hosts: Arc<[String]>,
+        previous: Option<&Self>,
     ) -> Self {
         let joined_at = Instant::now();
         let healths = Vec::from_iter(views.iter().map(AreaHealth::evaluate));
-        let is_live = Vec::from_iter(healths.iter().map(AreaHealth::is_live));
-        let railways = views.iter().filter_map(|view| view.railway.as_deref());
+        let areas = Vec::from_iter(healths.iter().zip(&views).map(|(health, view)| AreaState {
+            health,
+            railway: view.railway.as_deref(),
+        }));
+        let railways = areas.iter().filter_map(|area| area.railway);
         let train_count = railways.clone().map(|it| it.train_count).max().unwrap_or(0) as usize;
-        let train_names = railways
-            .flat_map(|it| it.train_names.iter().cloned())
-            .collect();
-        let (mut parts, mut dead_areas) = (vec![Vec::new(); train_count], vec![None; train_count]);
-        let (mut block_flags, mut time_ms) = (Vec::new(), 0);
+        let train_names = join_train_names(railways);
+        let (mut parts, mut last_areas) =
+            (vec![Vec::new(); train_count], vec![Vec::new(); train_count]);
+        let (mut block_flags, mut failed_areas, mut time_ms) = (Vec::new(), Vec::new(), 0);
         for (area, view) in views.iter().enumerate() {
-            match view.railway.as_deref() {
-                Some(railway) if is_live[area] => {
-                    block_flags.extend(railway.block_flags.iter().map(|flags| flags & !DEAD));
-                    time_ms = time_ms.max(railway.time_ms);
-                    for part in &railway.trains {
-                        parts[part.summary.train as usize].push((area, part));
-                    }
+            if let Some(railway) = areas[area].get_live_railway() {
+                block_flags.extend(railway.block_flags.iter().map(|flags| flags & !DEAD));
+                time_ms = time_ms.max(railway.time_ms);
+                for part in &railway.trains {
+                    parts[part.summary.train as usize].push((area, part));
                 }
-                railway => {
-                    block_flags.resize(block_flags.len() + view.layout.block_names.len(), DEAD);
-                    let last_parts = railway.iter().flat_map(|railway| &railway.trains);
-                    for part in last_parts.filter(|part| !part.path.is_empty()) {
-                        dead_areas[part.summary.train as usize] = Some(area);
-                    }
+            } else {
+                failed_areas.push(area);
+                block_flags.resize(block_flags.len() + view.layout.block_names.len(), DEAD);
+                let last_parts = view.railway.iter().flat_map(|railway| &railway.trains);
+                for part in last_parts.filter(|part| !part.path.is_empty()) {
+                    last_areas[part.summary.train as usize].push(area);
                 }
             }
         }
         let joiner = TrainJoiner {
             layout: &layout,
             block_flags: &block_flags,
-            is_live: &is_live,
+            areas: &areas,
+            failed_areas: &failed_areas,
         };
         let trains =
-            (parts.iter().zip(dead_areas)).map(|(parts, area)| joiner.join_train(parts, area));
+            (parts.iter().zip(last_areas)).map(|(parts, it)| joiner.join_train(parts, &it));
         let trains = Vec::from_iter(trains);
+        let previous = previous.filter(|it| Arc::ptr_eq(&it.layout, &layout));
+        let occupancies = BorderOccupancies::find(
+            &joiner,
+            (parts.iter().zip(&trains)).map(|(parts, train)| (&parts[..], &train.path[..])),
+            previous.map_or(&BorderOccupancies::default(), |it| &it.occupancies),
+        );
+        let border_alarms = occupancies.raise_alarms(&mut block_flags);
+        let pending_closures = PendingClosures::new(&layout, &areas);
         let graph = TrainGraph::new(trains.iter().map(|train| train.node).collect(), time_ms);
         let map = [graph.encode_positions(), block_flags].concat().into();
         Self {
@@ -102,6 +133,9 @@ impl JoinedState {
             trains,
             graph,
             map,
+            occupancies,
+            border_alarms,
+            pending_closures,
         }
     }
 
@@ -115,23 +149,82 @@ impl JoinedState {
             .filter_map(|(area, view)| Some((area, view.railway.as_deref()?)))
     }
 
-    /// Returns the first `max_count` entries of the live areas' lists. Within a rank the areas take
-    /// turns, so that one with many entries hides no other.
-    fn merge_lists<R: Ord>(
+    /// Returns the first `max_count` of `entries`, each with its index in its area's list, and that
+    /// area. Within a rank the areas take turns, so that one with many entries hides no other.
+    fn merge_lists<'a, R: Ord>(
+        entries: impl Iterator<Item = (usize, usize, &'a Value)>,
+        compute_rank: impl Fn(usize, &Value) -> R,
+        max_count: usize,
+    ) -> impl Iterator<Item = (usize, &'a Value)> {
+        let mut entries = Vec::from_iter(entries);
+        entries.sort_by_cached_key(|&(index, area, entry)| (compute_rank(area, entry), index));
+        (entries.into_iter().take(max_count)).map(|(_, area, entry)| (area, entry))
+    }
+
+    fn iter_entries(
         &self,
         get_list: fn(&AreaRailway) -> &[Value],
-        compute_rank: impl Fn(&Value) -> R,
-        max_count: usize,
-    ) -> Value {
-        let mut entries = Vec::new();
-        for (area, railway) in self.iter_live_areas() {
-            let list = get_list(railway).iter().enumerate();
-            entries.extend(list.map(|(index, entry)| ((compute_rank(entry), index), area, entry)));
-        }
-        entries.sort_by(|left, right| left.0.cmp(&right.0));
-        (entries.iter().take(max_count))
-            .map(|(_, area, entry)| self.layout.translate_value(*area, entry))
+    ) -> impl Iterator<Item = (usize, usize, &Value)> {
+        self.iter_live_areas().flat_map(move |(area, railway)| {
+            (get_list(railway).iter().enumerate()).map(move |(index, entry)| (index, area, entry))
+        })
+    }
+
+    fn list_alarms(&self) -> Value {
+        let border_alarms = Vec::from_iter(self.border_alarms.iter().map(|(&block, kind)| {
+            let (area, block) = self.layout.locate_block(block);
+            (area, json!({ "kind": kind, "block": block }))
+        }));
+        let entries = (self.iter_entries(|it| &it.alarms))
+            .chain(border_alarms.iter().map(|(area, alarm)| (0, *area, alarm)));
+        let compute_rank =
+            |_, alarm: &Value| ALARM_KINDS.iter().position(|it| alarm["kind"] == *it);
+        Self::merge_lists(entries, compute_rank, MAX_LIST_LENGTH)
+            .map(|(area, alarm)| self.layout.translate_value(area, alarm))
             .collect()
+    }
+
+    fn list_restrictions(&self) -> Value {
+        let compute_rank = |area, restriction: &Value| match restriction["track"]["state"].as_str()
+        {
+            _ if self
+                .pending_closures
+                .find_other_part(area, restriction)
+                .is_some() =>
+            {
+                2
+            }
+            None | Some("clear") => 3,
+            Some("held") => 1,
+            Some(_) => 0,
+        };
+        let entries = self.iter_entries(|it| &it.restrictions);
+        Self::merge_lists(entries, compute_rank, MAX_LISTED_RESTRICTION_COUNT)
+            .map(|(area, restriction)| self.translate_restriction(area, restriction))
+            .collect()
+    }
+
+    fn translate_restriction(&self, area: usize, restriction: &Value) -> Value {
+        let mut translated = self.layout.translate_value(area, restriction);
+        if let Some(track) = self.pending_closures.find_other_part(area, restriction) {
+            translated["track"]["other_part"] = track;
+        }
+        translated
+    }
+
+    /// `panel` is the description of the joined `block` by its `area`.
+    fn translate_block(&self, area: usize, block: BlockId, panel: &Value) -> Value {
+        let mut translated = self.layout.translate_value(area, panel);
+        if let Some(restrictions) = panel["restrictions"].as_array() {
+            translated["restrictions"] = (restrictions
+                .iter()
+                .map(|it| self.translate_restriction(area, it)))
+            .collect();
+            if let Some(&kind) = self.border_alarms.get(&block) {
+                translated["alarm"] = kind.into();
+            }
+        }
+        translated
     }
 
     /// The links of an area that is not live, or has no flags, get 0.
@@ -153,18 +246,10 @@ impl JoinedState {
     }
 
     fn describe_state(&self) -> Value {
-        let add_counts = |get_count: fn(&AreaRailway) -> u32| -> Value {
-            json!(
-                self.iter_live_areas()
-                    .map(|it| u64::from(get_count(it.1)))
-                    .sum::<u64>()
-            )
-        };
-        let rank_alarm = |alarm: &Value| ALARM_KINDS.iter().position(|it| alarm["kind"] == *it);
-        let rank_restriction = |restriction: &Value| match restriction["track"]["state"].as_str() {
-            None | Some("clear") => 2,
-            Some("held") => 1,
-            Some(_) => 0,
+        let add_counts = |get_count: fn(&AreaRailway) -> u32| -> u64 {
+            self.iter_live_areas()
+                .map(|it| u64::from(get_count(it.1)))
+                .sum()
         };
         let mut railway = self
             .graph
@@ -173,38 +258,48 @@ impl JoinedState {
         railway["train_names_hash"] = json!(hash_names(&self.train_names));
         railway["has_link_flags"] =
             json!(self.iter_live_areas().any(|it| !it.1.link_flags.is_empty()));
-        railway["fenced_count"] = add_counts(|it| it.fenced_count);
-        railway["alarm_count"] = add_counts(|it| it.alarm_count);
-        railway["alarms"] = self.merge_lists(|it| &it.alarms, rank_alarm, MAX_LIST_LENGTH);
-        railway["restriction_count"] = add_counts(|it| it.restriction_count);
-        railway["unprotected_closure_count"] = add_counts(|it| it.unprotected_closure_count);
-        railway["held_closure_count"] = add_counts(|it| it.held_closure_count);
-        railway["restrictions"] = self.merge_lists(
-            |it| &it.restrictions,
-            rank_restriction,
-            MAX_LISTED_RESTRICTION_COUNT,
+        railway["fenced_count"] = add_counts(|it| it.fenced_count).into();
+        railway["alarm_count"] =
+            json!(add_counts(|it| it.alarm_count) + self.border_alarms.len() as u64);
+        railway["alarms"] = self.list_alarms();
+        railway["restriction_count"] = add_counts(|it| it.restriction_count).into();
+        railway["unprotected_closure_count"] = add_counts(|it| it.unprotected_closure_count).into();
+        railway["held_closure_count"] = add_counts(|it| it.held_closure_count).into();
+        railway["restrictions"] = self.list_restrictions();
+        let mut areas = Vec::from_iter(
+            (self.healths.iter().zip(&self.views)).map(|(it, view)| it.describe_area(view)),
         );
-        let areas = (self.healths.iter().zip(&self.views)).map(|(it, view)| it.describe_area(view));
+        for &block in self.border_alarms.keys() {
+            let count = &mut areas[self.layout.locate_block(block).0]["alarm_count"];
+            *count = count.as_u64().map(|count| count + 1).into();
+        }
         json!({
             "age_ms": self.get_age().as_millis() as u64,
             "stale_age_ms": STALE_AGE_MS,
-            "areas": Vec::from_iter(areas),
+            "areas": areas,
             "railway": railway,
         })
     }
 
     fn describe_train(&self, train: TrainId) -> Option<Value> {
         let (chain, is_cycle) = self.graph.list_chain(train)?;
-        let JoinedTrain { summary, path, .. } = &self.trains[train.0 as usize];
-        let authority_ahead_m: u64 = (path.iter().take(summary.permitted_count))
-            .skip_while(|&&segment| Some(segment) != summary.front)
-            .skip(1)
-            .map(|&segment| u64::from(self.layout.get_length_m(segment)))
-            .sum();
+        let JoinedTrain {
+            summary,
+            path,
+            detached_path,
+            removing_areas,
+            ..
+        } = &self.trains[train.0 as usize];
+        let permitted = path.iter().copied().take(summary.permitted_count);
+        let authority_ahead_m = compute_length_ahead_m(permitted, summary.front, |it| {
+            self.layout.get_safe_length_m(it)
+        });
         let mut description = json!({
             "chain": Vec::from_iter(chain.into_iter().map(|train| self.summarize_train(train))),
             "is_cycle": is_cycle,
             "path": path,
+            "detached_path": detached_path,
+            "removing_areas": removing_areas,
             "authority_ahead_m": authority_ahead_m,
         });
         let mut parts = Vec::from_iter(self.iter_live_areas().filter_map(|(area, railway)| {
@@ -234,13 +329,18 @@ impl JoinedState {
     }
 
     /// Asks the observer of `area`, unless that is not live.
-    fn fetch_item(&self, area: usize, path: &str) -> Option<Value> {
+    fn fetch_item(
+        &self,
+        area: usize,
+        path: &str,
+        translate: impl Fn(&Value) -> Value,
+    ) -> Option<Value> {
         let source = &self.views.get(area)?.source;
         match self.healths[area]
             .is_live()
             .then(|| source.fetch_item(path))
         {
-            Some(Ok(item)) => Some(self.layout.translate_value(area, &item?)),
+            Some(Ok(item)) => Some(translate(&item?)),
             _ => Some(json!({ "unavailable_area": area })),
         }
     }
@@ -269,12 +369,16 @@ impl Site for JoinedState {
                 self.describe_train(TrainId(index))
             }
             _ if let Some(index) = parse_index(path, "/api/blocks/") => {
-                let (area, index) = self.layout.locate_block(BlockId(index));
-                self.fetch_item(area, &format!("blocks/{index}"))
+                let block = BlockId(index);
+                let (area, index) = self.layout.locate_block(block);
+                self.fetch_item(area, &format!("blocks/{index}"), |it| {
+                    self.translate_block(area, block, it)
+                })
             }
             _ if let Some(id) = parse_index::<u64>(path, "/api/restrictions/") => {
                 let (area, id) = (id / RESTRICTIONS_PER_AREA, id % RESTRICTIONS_PER_AREA);
-                self.fetch_item(area as usize, &format!("restrictions/{id}"))
+                let translate = |it: &Value| self.translate_restriction(area as usize, it);
+                self.fetch_item(area as usize, &format!("restrictions/{id}"), translate)
             }
             _ => return Ok(self.layout.responses.find_content(path)),
         };

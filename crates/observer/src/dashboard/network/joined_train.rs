@@ -3,10 +3,14 @@
 use serde_json::{Value, json};
 use vumara_authority::{BlockId, Detection, HeldBlock, SegmentId};
 
-use super::joined_layout::JoinedLayout;
-use crate::dashboard::interface::{DEAD, OCCUPIED, Obstruction, TrainPart, TrainSummary, UNKNOWN};
+use super::health::AreaHealth;
+use super::joined_layout::{BorderSide, JoinedLayout};
+use crate::dashboard::interface::{
+    AreaRailway, DEAD, OCCUPIED, Obstruction, TrainPart, TrainSummary, UNKNOWN,
+};
 use crate::dashboard::trains::{
     Dependency, Reason, TrainNode, TrainState, count_permitted_blocks, find_front, find_held_limit,
+    may_be_at_end,
 };
 
 /// An area's index, and its part of a train.
@@ -17,30 +21,66 @@ pub type AreaPart<'a> = (usize, &'a TrainPart);
 pub struct JoinedTrain {
     pub summary: TrainSummary,
     pub node: TrainNode,
+    /// The connected held segments that have the train.
     pub path: Vec<SegmentId>,
+    /// The other held segments: those beyond an area that is not live, kept for a stop, or being released.
+    pub detached_path: Vec<SegmentId>,
+    /// The areas that have removed the train, or begun to, without telling it.
+    pub removing_areas: Vec<usize>,
+}
+
+/// An area's health, and its last railway, however old that is.
+pub struct AreaState<'a> {
+    pub health: &'a AreaHealth,
+    pub railway: Option<&'a AreaRailway>,
+}
+
+impl<'a> AreaState<'a> {
+    pub fn get_live_railway(&self) -> Option<&'a AreaRailway> {
+        self.railway.filter(|_| self.health.is_live())
+    }
+
+    /// Returns whether an area that is not live is known to permit nothing to a train that
+    /// `has_held_blocks` in its last railway.
+    fn permits_nothing(&self, has_held_blocks: bool) -> bool {
+        let lifetime_ms = self.railway.and_then(|it| it.permission_lifetime_ms);
+        let has_lapsed = lifetime_ms.is_some_and(|it| self.health.age_ms > Some(it));
+        self.health.is_dead() && self.railway.is_some() && (!has_held_blocks || has_lapsed)
+    }
 }
 
 pub struct TrainJoiner<'a> {
     pub layout: &'a JoinedLayout,
     /// By joined block.
     pub block_flags: &'a [u8],
-    /// By area.
-    pub is_live: &'a [bool],
+    pub areas: &'a [AreaState<'a>],
+    /// The indexes of those that are not live.
+    pub failed_areas: &'a [usize],
+}
+
+fn get_reason_kind(part: &TrainPart) -> Option<&str> {
+    part.summary.reason.as_ref()?["kind"].as_str()
+}
+
+/// A train that holds nothing in an area sends it no request, and keeps running until it is told.
+fn has_untold_removal(part: &TrainPart) -> bool {
+    matches!(get_reason_kind(part), Some("removing" | "removed"))
+        && part.path.is_empty()
+        && !part.is_removal_told
 }
 
 impl TrainJoiner<'_> {
-    /// `parts` are those of the live areas. `dead_area` is one that last had the train's position.
-    pub fn join_train(&self, parts: &[AreaPart<'_>], dead_area: Option<usize>) -> JoinedTrain {
+    /// `parts` are those of the live areas. `last_areas` are the others in which it last held blocks.
+    pub fn join_train(&self, parts: &[AreaPart<'_>], last_areas: &[usize]) -> JoinedTrain {
         let (authority, connected_count) = self.join_authority(parts);
-        let path = Vec::from_iter(authority.iter().map(|held| held.segment));
-        let authority = &authority[..connected_count];
+        let (authority, detached) = authority.split_at(connected_count);
         let entry = (authority.first()).and_then(|held| self.layout.find_entry(held.segment));
-        let dead_area = dead_area.or(entry.map(|it| it.neighbour).filter(|&it| !self.is_live[it]));
+        let last_area = (last_areas.last().copied()).or_else(|| self.find_failed_neighbour(entry));
         // It may hold blocks in a live area before it has left the dead one.
         let is_undetected = authority.iter().all(|it| it.detection == Detection::Clear);
-        let mut train = match authority.is_empty() || (is_undetected && dead_area.is_some()) {
-            true => self.describe_absent_train(parts, dead_area),
-            false => self.describe_present_train(parts, authority),
+        let mut train = match authority.is_empty() || (is_undetected && last_area.is_some()) {
+            true => self.describe_absent_train(parts, last_area),
+            false => self.describe_present_train(parts, authority, last_areas),
         };
         let TrainSummary {
             state,
@@ -48,24 +88,40 @@ impl TrainJoiner<'_> {
             front,
             ..
         } = train.summary;
-        (train.node.state, train.node.since_ms, train.path) = (state, since.time_ms, path);
-        (train.node.front, train.node.front_block) =
-            (front, front.map(|it| self.layout.get_block(it)));
+        (train.node.state, train.node.since_ms, train.node.front) = (state, since.time_ms, front);
+        [train.path, train.detached_path] =
+            [authority, detached].map(|blocks| blocks.iter().map(|it| it.segment).collect());
+        let untold = parts
+            .iter()
+            .filter(|it| front.is_some() && has_untold_removal(it.1));
+        train.removing_areas = untold.map(|it| it.0).collect();
         train
+    }
+
+    fn find_failed_neighbour(&self, side: Option<BorderSide>) -> Option<usize> {
+        Some(side?.neighbour).filter(|&area| !self.areas[area].health.is_live())
     }
 
     fn describe_absent_train(
         &self,
         parts: &[AreaPart<'_>],
-        dead_area: Option<usize>,
+        last_area: Option<usize>,
     ) -> JoinedTrain {
         let mut train = JoinedTrain::default();
-        if let Some(area) = dead_area {
-            train.summary.state = TrainState::Unknown;
-            train.summary.reason = Some(json!({ "kind": "in_dead_area", "area": area }));
-        } else {
-            train.summary.reason = parts.iter().find_map(|&part| self.translate_reason(part));
-        }
+        (train.summary.state, train.summary.reason) = match (last_area, self.failed_areas) {
+            (Some(area), _) => (
+                TrainState::Unknown,
+                Some(json!({ "kind": "in_dead_area", "area": area })),
+            ),
+            (None, [_, ..]) => (
+                TrainState::Unknown,
+                Some(json!({ "kind": "not_in_live_areas" })),
+            ),
+            (None, []) => (
+                TrainState::Unregistered,
+                parts.iter().find_map(|&part| self.translate_reason(part)),
+            ),
+        };
         train
     }
 
@@ -84,7 +140,6 @@ impl TrainJoiner<'_> {
     }
 
     /// Returns all held blocks, and how many of them form the connected path that has the train.
-    /// The others follow it: they lie beyond a dead area, or their release is pending.
     fn join_authority(&self, parts: &[AreaPart<'_>]) -> (Vec<HeldBlock>, usize) {
         let layout = self.layout;
         let mut runs: Vec<Vec<HeldBlock>> = Vec::new();
@@ -120,16 +175,20 @@ impl TrainJoiner<'_> {
         (runs.concat(), runs.first().map_or(0, Vec::len))
     }
 
+    /// Takes a joined segment.
+    pub fn get_detection(&self, segment: SegmentId) -> Detection {
+        match self.block_flags[self.layout.get_block(segment).index()] {
+            flags if flags & (UNKNOWN | DEAD) != 0 => Detection::Unknown,
+            flags if flags & OCCUPIED != 0 => Detection::Occupied,
+            _ => Detection::Clear,
+        }
+    }
+
     fn describe_block(&self, area: usize, part: &TrainPart, segment: &SegmentId) -> HeldBlock {
         let joined_segment = self.layout.to_joined_segment(area, *segment);
-        let flags = self.block_flags[self.layout.get_block(joined_segment).index()];
         HeldBlock {
             segment: joined_segment,
-            detection: match flags {
-                _ if flags & (UNKNOWN | DEAD) != 0 => Detection::Unknown,
-                _ if flags & OCCUPIED != 0 => Detection::Occupied,
-                _ => Detection::Clear,
-            },
+            detection: self.get_detection(joined_segment),
             speed_limit_kmh: None,
             is_stopped: part.stopped_segments.contains(segment),
             is_on_sight: part.on_sight_segments.contains(segment),
@@ -140,6 +199,7 @@ impl TrainJoiner<'_> {
         &self,
         parts: &[AreaPart<'_>],
         authority: &[HeldBlock],
+        last_areas: &[usize],
     ) -> JoinedTrain {
         let layout = self.layout;
         let get_part = |held: &HeldBlock| {
@@ -151,10 +211,15 @@ impl TrainJoiner<'_> {
         // Its permission ends where an area has no recent request of it.
         let is_silent = |held: &HeldBlock| get_part(held).1.summary.state == TrainState::Silent;
         let silent_index = (front.index..authority.len()).find(|&it| is_silent(&authority[it]));
-        let dead_area = layout.find_exit(authority[authority.len() - 1].segment);
-        let dead_area = dead_area
-            .map(|it| it.neighbour)
-            .filter(|&it| !self.is_live[it]);
+        let dead_area =
+            self.find_failed_neighbour(layout.find_exit(authority[authority.len() - 1].segment));
+        // Its next mark needs the track of a live area, and of one that is not.
+        let awaited_area = parts.iter().find_map(|&(area, part)| {
+            let segment = layout.to_joined_segment(area, part.awaited_exit?);
+            self.find_failed_neighbour(layout.find_exit(segment))
+        });
+        let front_blocks =
+            [front.index, front.max_index].map(|it| Some(layout.get_block(authority[it].segment)));
         let authority_end = silent_index.unwrap_or(authority.len()).max(front.index + 1);
         let (position, authority) = (authority[front.index].segment, &authority[..authority_end]);
         let is_at_end = front.index + 1 == authority_end;
@@ -166,17 +231,13 @@ impl TrainJoiner<'_> {
 
         let mut summary = TrainSummary {
             front: Some(position),
-            // It may have left for the dead area.
-            is_front_certain: front.is_certain && !(dead_area.is_some() && is_at_end),
             ..front_part.1.summary.clone()
         };
         let stop = parts.iter().copied().find(|(_, part)| {
-            let kind = part
-                .summary
-                .reason
-                .as_ref()
-                .and_then(|it| it["kind"].as_str());
-            matches!(kind, Some("stop_order" | "removing" | "removed"))
+            matches!(
+                get_reason_kind(part),
+                Some("stop_order" | "removing" | "removed")
+            ) && !has_untold_removal(part)
         });
         let get_state = |is_next| {
             if is_next {
@@ -186,8 +247,9 @@ impl TrainJoiner<'_> {
             }
         };
         let mut cause_part = front_part;
-        let is_alone =
-            parts.len() == 1 && dead_area.is_none() && authority_end == parts[0].1.path.len();
+        let is_alone = parts.len() == 1
+            && dead_area.or(awaited_area).is_none()
+            && authority_end == parts[0].1.path.len();
         if is_alone || (stop.is_none() && silent_index == Some(front.index)) {
             summary.reason = self.translate_reason(front_part);
         } else if let Some(part) = stop {
@@ -195,8 +257,8 @@ impl TrainJoiner<'_> {
             (summary.permitted_count, cause_part) = (0, part);
         } else {
             summary.permitted_count = count_permitted_blocks(authority);
-            (summary.state, summary.reason) = match find_held_limit(authority, get_block, true) {
-                Some((Reason::BlockStopped { block }, is_next))
+            (summary.state, summary.reason) = match find_held_limit(authority, get_block) {
+                Some((Reason::BlockStopped { block, .. }, is_next))
                     if let Some(reason) = self.find_switch_reason(parts, block) =>
                 {
                     (get_state(is_next), Some(reason))
@@ -209,9 +271,18 @@ impl TrainJoiner<'_> {
                     get_state(is_at_end),
                     Some(json!({ "kind": "silent_ahead" })),
                 ),
-                None if let Some(area) = dead_area => (
+                None if let Some(area) = dead_area => {
+                    let is_known = self.areas[area].permits_nothing(last_areas.contains(&area));
+                    let (state, kind) = match is_known {
+                        true => (get_state(is_at_end), "before_dead_area"),
+                        false if is_at_end => (TrainState::Unknown, "unknown_beyond_border"),
+                        false => (TrainState::Running, "unknown_beyond_border"),
+                    };
+                    (state, Some(json!({ "kind": kind, "area": area })))
+                }
+                None if let Some(area) = awaited_area => (
                     get_state(is_at_end),
-                    Some(json!({ "kind": "before_dead_area", "area": area })),
+                    Some(json!({ "kind": "awaits_dead_area", "area": area })),
                 ),
                 None if let Some((part, obstruction)) = obstruction => {
                     cause_part = part;
@@ -230,7 +301,15 @@ impl TrainJoiner<'_> {
             summary.since = std::cmp::max_by_key(summary.since, cause_since, |it| it.time_ms);
         }
 
-        let mut node = TrainNode::default();
+        let time_ms = (self.areas[front_part.0].railway).map_or(0, |it| it.time_ms);
+        // It may have left for the dead area.
+        summary.is_front_certain = !(dead_area.is_some() && is_at_end)
+            && front.is_certain(summary.state, time_ms.saturating_sub(summary.since.time_ms));
+
+        let mut node = TrainNode {
+            front_blocks,
+            ..TrainNode::default()
+        };
         if let Some((
             (area, _),
             Obstruction {
@@ -242,9 +321,8 @@ impl TrainJoiner<'_> {
         {
             let is_named = (summary.reason.as_ref()).is_some_and(|it| it["kind"] == reason["kind"]);
             node.named_train = awaited_train.filter(|_| is_named);
-            // A stop ends no wait.
-            if is_at_end && find_held_limit(authority, get_block, false).is_none() {
-                node.awaited_train = *awaited_train;
+            if may_be_at_end(authority) {
+                node.awaited_train = awaited_train.filter(|_| awaited_area.is_none());
                 node.dependency = dependency.map(|Dependency { train, block }| Dependency {
                     train,
                     block: block.map(|block| layout.to_joined_block(area, block)),
@@ -254,7 +332,7 @@ impl TrainJoiner<'_> {
         JoinedTrain {
             summary,
             node,
-            path: Vec::new(),
+            ..JoinedTrain::default()
         }
     }
 }

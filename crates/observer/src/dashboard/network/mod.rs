@@ -3,10 +3,12 @@
 //! One thread per area polls its observer, so an area that hangs delays no other. Requests join the
 //! newest reports. The page sees one railway, in which the areas' identifiers follow each other.
 
+mod closures;
 mod health;
 mod joined_layout;
 mod joined_state;
 mod joined_train;
+mod occupancies;
 mod poller;
 mod validation;
 
@@ -100,7 +102,12 @@ impl ControlRoom {
             Some(layout) if layout.is_current(&areas) => layout.clone(),
             _ => Arc::new(JoinedLayout::new(&areas)),
         };
-        let state = JoinedState::new(layout, areas, self.allowed_hosts.clone());
+        let state = JoinedState::new(
+            layout,
+            areas,
+            self.allowed_hosts.clone(),
+            last_state.as_deref(),
+        );
         last_state.insert(Arc::new(state)).clone()
     }
 }

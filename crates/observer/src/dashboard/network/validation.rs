@@ -66,7 +66,11 @@ pub fn check_railway(railway: &AreaRailway, layout: &MapLayout) -> Result<()> {
     );
     for part in &railway.trains {
         check_indexes("train", [part.summary.train], train_count as usize)?;
-        check_segments(part.path.iter().chain(&part.summary.front), layout)?;
+        let others = part.summary.front.iter().chain(&part.awaited_exit);
+        check_segments(
+            part.path.iter().chain(&part.vacated_segments).chain(others),
+            layout,
+        )?;
         let awaited_block = (part.obstruction.as_ref()).and_then(|it| it.dependency?.block);
         check_indexes("block", awaited_block.map(|it| it.0), block_count)?;
     }

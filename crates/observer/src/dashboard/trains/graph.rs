@@ -8,7 +8,7 @@ use super::{TrainState, find_cycles};
 use crate::dashboard::{MAX_LIST_LENGTH, limit_list};
 
 /// A train that has waited in one block for this long is taken to have reached its end.
-const HALT_DELAY_MS: u64 = 60_000;
+pub const HALT_DELAY_MS: u64 = 60_000;
 
 /// A wait that does not expire, and so can be part of a cycle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,7 +23,8 @@ pub struct TrainNode {
     pub state: TrainState,
     pub since_ms: u64,
     pub front: Option<SegmentId>,
-    pub front_block: Option<BlockId>,
+    /// The blocks at [`super::Front::index`] and [`super::Front::max_index`].
+    pub front_blocks: [Option<BlockId>; 2],
     /// The train that its reason names, even if the block is further ahead.
     pub named_train: Option<TrainId>,
     /// The train that keeps it from the block right ahead.
@@ -46,7 +47,7 @@ impl TrainGraph {
             let Dependency { train, block } = node.dependency?;
             let holder = nodes.get(train.0 as usize)?;
             let has_halted = time_ms.saturating_sub(holder.since_ms) >= HALT_DELAY_MS;
-            (block.is_none() || block == holder.front_block || has_halted).then_some(train)
+            (block.is_none() || holder.front_blocks.contains(&block) || has_halted).then_some(train)
         };
         let cycles = find_cycles(&Vec::from_iter(nodes.iter().map(find_blocking_train)));
         Self { nodes, cycles }

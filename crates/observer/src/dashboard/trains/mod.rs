@@ -13,7 +13,7 @@ use vumara_authority::{
     RequestRefusal, RestrictionId, SegmentId, TrainId, TrainRecord, TrainReply, TrainStatus,
 };
 
-pub use graph::{Dependency, TrainGraph, TrainNode};
+pub use graph::{Dependency, HALT_DELAY_MS, TrainGraph, TrainNode};
 
 /// A train's state on the map. `assets/styles.js` relies on the values.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,7 +25,7 @@ pub enum TrainState {
     Waiting = 2,
     Stopped = 3,
     Silent = 4,
-    /// Only a dead area of a network had its position. It is not on the map.
+    /// It depends on an area of a network that is not live. Without a front, it is not on the map.
     Unknown = 5,
 }
 
@@ -122,6 +122,8 @@ pub enum Reason {
     },
     BlockStopped {
         block: BlockId,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        restriction: Option<RestrictionId>,
     },
     /// The held segment is not proven. `switch` is absent if it has become proven since the reply.
     Switch {
@@ -191,6 +193,9 @@ impl TrainCondition {
         });
         let (state, reason) = match (record.status, reply) {
             (TrainStatus::Removed, _) => (Unregistered, Some(Reason::Removed)),
+            (TrainStatus::Removing { .. }, _) if record.path.is_empty() => {
+                (Unregistered, Some(Reason::Removing))
+            }
             _ if record.path.is_empty() => (Unregistered, refusal.clone()),
             (TrainStatus::Removing { .. }, _) => (Stopped, Some(Reason::Removing)),
             (_, None) => (Silent, Some(Reason::Silent)),
@@ -202,15 +207,17 @@ impl TrainCondition {
                 }),
             ) => (Stopped, Some(Reason::StopOrder { restriction })),
             _ if refusal.is_some() => (Waiting, refusal.clone()),
-            (_, Some(reply)) => match find_limit(configuration, reply, true) {
+            (_, Some(reply)) => match find_limit(configuration, reply) {
                 (reason @ Some(Reason::BlockStopped { .. }), true) => (Stopped, reason),
                 (reason @ Some(_), true) => (Waiting, reason),
                 (reason, _) => (Running, reason),
             },
         };
         let reply = reply.filter(|_| record.status == TrainStatus::Active);
-        let awaited_block = reply.and_then(|reply| match find_limit(configuration, reply, false) {
-            (Some(Reason::Held { block, holder }), true) => Some((block, holder)),
+        let awaited_block = reply.and_then(|reply| match find_obstruction(reply.outcome)? {
+            Reason::Held { block, holder } if may_be_at_end(&reply.authority) => {
+                Some((block, holder))
+            }
             _ => None,
         });
         Self {
@@ -225,40 +232,79 @@ impl TrainCondition {
     }
 }
 
+/// Gives each unconfirmed block (rule 9) its state at the batch's time, since a client keeps an earlier
+/// permission for it.
+pub fn confirm_blocks(mut reply: TrainReply) -> TrainReply {
+    let mask = std::mem::take(&mut reply.unconfirmed_mask);
+    for (_, held) in (0..u64::BITS)
+        .zip(&mut reply.authority)
+        .filter(|it| mask >> it.0 & 1 == 1)
+    {
+        match held.detection {
+            Detection::Occupied => held.is_stopped = false,
+            _ => held.detection = Detection::Clear,
+        }
+    }
+    reply
+}
+
 /// Where a train's front is among its held blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Front {
     pub index: usize,
+    /// `index`, or the next one if that block's sensor has failed.
+    pub max_index: usize,
     /// Otherwise a failed sensor may hide the train, or no sensor detects it.
-    pub is_certain: bool,
+    is_detected: bool,
+    has_occupied_rear: bool,
 }
 
-/// Takes the detection of each held block. The front is in the last block of the first occupied
-/// run. Without one, the train is taken to be in the first block that is not clear.
+impl Front {
+    /// Returns whether the train is in the block at `index`, if it has had `state` there for
+    /// `duration_ms`. No sensor tells a train's front from an obstacle in the next block, but a train
+    /// that is permitted and does not advance may stand before one.
+    pub fn is_certain(self, state: TrainState, duration_ms: u64) -> bool {
+        let is_halted = state == TrainState::Running && duration_ms >= HALT_DELAY_MS;
+        self.is_detected && !(self.has_occupied_rear && is_halted)
+    }
+}
+
+/// Takes the detection of each held block. The front is in the last occupied block that no clear one
+/// separates from the first. Without one, the train is taken to be in the first block that is not clear.
 pub fn find_front(detections: impl Iterator<Item = Detection> + Clone) -> Front {
     let find_first = |expected| detections.clone().position(|actual| actual == expected);
     let unknown_index = find_first(Detection::Unknown);
-    let Some(rear_index) = find_first(Detection::Occupied) else {
-        return Front {
-            index: unknown_index.unwrap_or(0),
-            is_certain: false,
-        };
-    };
-    let run = (detections.skip(rear_index)).take_while(|&it| it == Detection::Occupied);
+    let rear_index = find_first(Detection::Occupied);
+    let index = rear_index.map_or(unknown_index.unwrap_or(0), |rear_index| {
+        (detections.clone().enumerate().skip(rear_index))
+            .take_while(|&(_, it)| it != Detection::Clear)
+            .filter(|&(_, it)| it == Detection::Occupied)
+            .fold(rear_index, |_, (index, _)| index)
+    });
+    let is_next_unknown = detections.clone().nth(index + 1) == Some(Detection::Unknown);
     Front {
-        index: rear_index + run.count() - 1,
-        is_certain: unknown_index.is_none_or(|index| index > rear_index),
+        index,
+        max_index: index + usize::from(is_next_unknown),
+        is_detected: rear_index.is_some() && unknown_index.is_none_or(|it| it > index + 1),
+        has_occupied_rear: rear_index.is_some_and(|it| it < index),
     }
+}
+
+/// Takes the detection of each held block. Returns the index of the first clear block after an
+/// occupied one. The train is behind it.
+pub fn find_clear_index_ahead(detections: impl Iterator<Item = Detection>) -> Option<usize> {
+    (detections.enumerate())
+        .skip_while(|&(_, detection)| detection != Detection::Occupied)
+        .find_map(|(index, detection)| (detection == Detection::Clear).then_some(index))
 }
 
 /// Takes the detection of each held block. Returns the indexes of the occupied blocks ahead of the
 /// train that a clear block separates from it.
 pub fn iter_occupancies_ahead(
-    detections: impl Iterator<Item = Detection>,
+    detections: impl Iterator<Item = Detection> + Clone,
 ) -> impl Iterator<Item = usize> {
-    (detections.enumerate())
-        .skip_while(|&(_, detection)| detection != Detection::Occupied)
-        .skip_while(|&(_, detection)| detection != Detection::Clear)
+    let first_index = find_clear_index_ahead(detections.clone()).unwrap_or(usize::MAX);
+    (detections.enumerate().skip(first_index))
         .filter_map(|(index, detection)| (detection == Detection::Occupied).then_some(index))
 }
 
@@ -266,36 +312,51 @@ fn find_front_index(authority: &[HeldBlock]) -> usize {
     find_front(authority.iter().map(|held| held.detection)).index
 }
 
-/// Returns the index of the first held block that rule 12 keeps the train from. Stops on blocks
-/// count only if `obeys_stops`.
-fn find_unusable_index(authority: &[HeldBlock], obeys_stops: bool) -> Option<usize> {
+/// Returns whether the train may have reached its last held block. A stop ends no wait there.
+pub fn may_be_at_end(authority: &[HeldBlock]) -> bool {
+    find_front(authority.iter().map(|held| held.detection)).max_index + 1 >= authority.len()
+}
+
+/// Returns the index of the first held block that rule 12 keeps the train from.
+fn find_unusable_index(authority: &[HeldBlock]) -> Option<usize> {
     let front_index = find_front_index(authority);
     authority.iter().enumerate().position(|(index, held)| {
         let is_clear = held.detection == Detection::Clear;
         let is_behind = index < front_index && is_clear;
-        (obeys_stops && held.is_stopped && !is_behind)
-            || (index > front_index && !is_clear && !held.is_on_sight)
+        (held.is_stopped && !is_behind) || (index > front_index && !is_clear && !held.is_on_sight)
     })
 }
 
 pub fn count_permitted_blocks(authority: &[HeldBlock]) -> usize {
-    match find_unusable_index(authority, true) {
+    match find_unusable_index(authority) {
         Some(index) if index <= find_front_index(authority) => 0,
         Some(index) => index,
         None => authority.len(),
     }
 }
 
+/// Returns the permitted length beyond the block of `front`, rounded down.
+pub fn compute_length_ahead_m(
+    permitted: impl Iterator<Item = SegmentId>,
+    front: Option<SegmentId>,
+    get_length_m: impl Fn(SegmentId) -> f64,
+) -> u64 {
+    let ahead = permitted.skip_while(|&it| Some(it) != front).skip(1);
+    ahead.map(get_length_m).sum::<f64>() as u64
+}
+
 /// Returns the first obstacle among the held blocks, and whether no usable block lies before it.
 pub fn find_held_limit(
     authority: &[HeldBlock],
     get_block: impl Fn(SegmentId) -> BlockId,
-    obeys_stops: bool,
 ) -> Option<(Reason, bool)> {
-    let index = find_unusable_index(authority, obeys_stops)?;
+    let index = find_unusable_index(authority)?;
     let (held, block) = (&authority[index], get_block(authority[index].segment));
     let reason = match held.detection {
-        _ if obeys_stops && held.is_stopped => Reason::BlockStopped { block },
+        _ if held.is_stopped => Reason::BlockStopped {
+            block,
+            restriction: None,
+        },
         Detection::Occupied => Reason::Occupied { block },
         _ => Reason::Unknown { block },
     };
@@ -303,13 +364,9 @@ pub fn find_held_limit(
 }
 
 /// Returns the first obstacle ahead of the train, and whether no usable block lies before it.
-fn find_limit(
-    configuration: &Configuration,
-    reply: &TrainReply,
-    obeys_stops: bool,
-) -> (Option<Reason>, bool) {
+fn find_limit(configuration: &Configuration, reply: &TrainReply) -> (Option<Reason>, bool) {
     let get_block = |segment| configuration.layout.segment_block(segment);
-    if let Some((reason, is_next)) = find_held_limit(&reply.authority, get_block, obeys_stops) {
+    if let Some((reason, is_next)) = find_held_limit(&reply.authority, get_block) {
         return (Some(reason), is_next);
     }
     let is_next = find_front_index(&reply.authority) + 1 >= reply.authority.len();

@@ -56,7 +56,11 @@ fn a_train_waits_only_when_no_usable_block_is_ahead() {
     let unknown = |index| Reason::Unknown {
         block: BlockId(index),
     };
-    let cases: [(&[Detection], _); 5] = [
+    let cases: [(&[Detection], _); 6] = [
+        (
+            &[Occupied, Unknown, Occupied, Clear],
+            (Running, occupied(7)),
+        ),
         (&[Occupied, Clear], (Running, occupied(7))),
         (&[Clear, Occupied, Occupied], (Waiting, occupied(7))),
         (&[Occupied, Unknown], (Waiting, unknown(1))),
@@ -85,7 +89,8 @@ fn stops_and_silence_take_precedence() {
             (
                 state,
                 Reason::BlockStopped {
-                    block: BlockId(index as u32)
+                    block: BlockId(index as u32),
+                    restriction: None,
                 }
             )
         );
@@ -172,4 +177,41 @@ fn an_occupancy_is_ahead_only_beyond_a_clear_block() {
         let actual = Vec::from_iter(iter_occupancies_ahead(detections.iter().copied()));
         assert_eq!(actual, expected, "detections={detections:?}");
     }
+}
+
+#[test]
+fn a_failed_sensor_under_or_right_ahead_of_a_train_makes_its_front_uncertain() {
+    // The detections, and the front's index, its greatest index and its certainty.
+    let cases: [(&[Detection], _); 5] = [
+        (&[Occupied, Unknown, Occupied, Clear], (2, 2, false)),
+        (&[Occupied, Unknown, Unknown], (0, 1, false)),
+        (&[Unknown, Occupied, Clear], (1, 1, false)),
+        (&[Occupied, Occupied, Clear, Unknown], (1, 1, true)),
+        (&[Clear, Clear], (0, 0, false)),
+    ];
+    for (detections, expected) in cases {
+        let front = find_front(detections.iter().copied());
+        let actual = (front.index, front.max_index, front.is_certain(Running, 0));
+        assert_eq!(actual, expected, "detections={detections:?}");
+    }
+}
+
+#[test]
+fn a_permitted_train_that_does_not_advance_may_be_behind_its_foremost_occupancy() {
+    let is_certain = |detections: [Detection; 3], state, duration_ms| {
+        find_front(detections.into_iter()).is_certain(state, duration_ms)
+    };
+    assert!(!is_certain([Occupied, Occupied, Clear], Running, 60_000));
+    assert!(is_certain([Occupied, Occupied, Clear], Running, 59_000));
+    assert!(is_certain([Occupied, Occupied, Clear], Stopped, 60_000));
+    assert!(is_certain([Clear, Occupied, Clear], Running, 60_000));
+}
+
+#[test]
+fn an_unconfirmed_block_ends_no_authority() {
+    let actual = classify_train(&[Occupied, Unknown, Unknown], 0, |reply| {
+        (reply.authority[0].is_stopped, reply.unconfirmed_mask) = (true, 0b11);
+        *reply = confirm_blocks(reply.clone());
+    });
+    assert_eq!(actual, (Running, Reason::Unknown { block: BlockId(2) }));
 }

@@ -1,0 +1,190 @@
+"""What the control room derives from several areas' reports, which mock observers serve.
+
+W0 --- W1 --- W2 | E0 --- E1 --- E2
+"""
+
+import contextlib
+
+import pytest
+from dashboard_support import (
+    fetch_api,
+    open_address,
+    open_page,
+    run_control_room,
+    search_for,
+    wait_until,
+)
+from mock_observer import (
+    CLUSTER_IDS,
+    MockObserver,
+    create_layout,
+    create_report,
+    create_train,
+    write_network_file,
+)
+from playwright.sync_api import expect
+
+STALE_AGE_MS = 10_000
+
+
+class MockArea:
+    def __init__(self, observer, name, neighbour, entering_segment):
+        self.observer, self.cluster_id = observer, CLUSTER_IDS[name]
+        self.layout = create_layout(name[0].upper(), 0)
+        border = {"name": "border", "cluster_id": CLUSTER_IDS[neighbour], "position_dm": [0, 0]}
+        self.layout["borders"] = [border | {"entering_segments": [entering_segment]}]
+        self.layout["link_lengths_dm"] = [3995] * 3
+        observer.set_body("layout", self.layout)
+        self.set_report()
+
+    def set_report(self, trains=(), health=None, **railway):
+        report = create_report(self.cluster_id, self.layout, list(trains))
+        report["health"] |= health or {}
+        report["railway"] |= railway
+        self.observer.set_body("report", report)
+
+
+@pytest.fixture
+def west():
+    with MockObserver() as observer:
+        yield MockArea(observer, "west", "east", 5)
+
+
+@pytest.fixture
+def east():
+    with MockObserver() as observer:
+        yield MockArea(observer, "east", "west", 0)
+
+
+@pytest.fixture
+def page(browser, tmp_path, west, east):
+    write_network_file(tmp_path)
+    addresses = {"west": west.observer.address, "east": east.observer.address}
+    with contextlib.ExitStack() as stack:
+        url = stack.enter_context(run_control_room(tmp_path, addresses))
+        page = stack.enter_context(open_page(browser, url))
+        expect(page.locator("#areas h2")).to_contain_text("2 of 2 live")
+        open_address(page, "train=0")
+        yield page
+
+
+def create_absent_train(train, kind):
+    """A train that holds nothing in the area."""
+    part = create_train(train, [0], "unregistered", {"kind": kind})
+    part["summary"] |= {"front": None, "permitted_count": 0}
+    return part | {"path": []}
+
+
+def create_failure(refusing_count=0, stalled_count=0, age_ms=STALE_AGE_MS):
+    replicas = [{"is_refusing": True, "alarms": None}] * refusing_count
+    replicas += [{"alarms": ["no_quorum"]}] * stalled_count
+    replicas += [{"alarms": None}] * (7 - len(replicas))
+    return {"age_ms": age_ms, "fault_margin": -5, "replicas": replicas}
+
+
+def test_an_occupancy_beyond_a_border_is_an_alarm_once_the_train_is_known_to_be_behind(
+    west, east, page
+):
+    alarms, east_part = page.locator("#alarms li"), create_train(0, [0, 2])
+    east.observer.bodies["/v1/blocks/0"] = b'{"alarm": null, "restrictions": []}'
+    # West's state is older, so the train may have advanced since.
+    west.set_report([create_train(0, [2, 4])], block_flags="000504", time_ms=1900)
+    east.set_report([east_part], block_flags="050400")
+    expect(page.locator("#selection")).to_contain_text("Further ahead: E0 is occupied")
+    assert fetch_api(page, "state").json()["railway"]["alarms"] == []
+
+    west.set_report([create_train(0, [2, 4])], block_flags="000504")
+    expect(alarms).to_have_text(["E0Occupied ahead of its train"])
+    wait_until(lambda: fetch_api(page, "blocks/3").json().get("alarm") == "occupancy_ahead")
+    east.set_report([east_part | {"vacated_segments": [2]}], block_flags="040400")
+    expect(alarms).to_have_text([f"E{i}Was occupied ahead of a train" for i in range(2)])
+    expect(page.locator("#selection")).to_contain_text("after: E1, 1,198 m beyond its block")
+
+
+def test_a_removal_in_another_area_stops_a_train_once_it_is_told(west, east, page):
+    selection = page.locator("#selection")
+    west.set_report([create_train(0, [0, 2])], block_flags="050400")
+    for kind in ("removing", "removed"):
+        east.set_report([create_absent_train(0, kind)])
+        expect(selection).to_contain_text("Not yet told of its removal in: east")
+        expect(selection).to_contain_text("Train 0Running")
+        east.set_report([create_absent_train(0, kind) | {"is_removal_told": True}])
+        expect(selection).to_contain_text("Authority: none, it must not move")
+
+
+def test_the_authority_beyond_a_border_is_unknown_unless_a_dead_area_permits_nothing(
+    west, east, page
+):
+    selection, east_part = page.locator("#selection"), create_train(0, [0])
+    west.set_report([create_train(0, [4])], block_flags="000005")
+    unknown, ended = "UnknownIts authority in east", "authority ends at the border of east"
+    for trains, health, lifetime_ms, expected in [
+        ([], create_failure(), 5000, unknown),
+        ([], create_failure(3), 20_000, ended),
+        ([east_part], create_failure(3), 3_600_000, unknown),
+        ([east_part], create_failure(3), 5000, ended),
+    ]:
+        east.set_report(trains, health, permission_lifetime_ms=lifetime_ms)
+        expect(selection).to_contain_text(expected)
+
+
+def test_a_train_outside_the_live_areas_is_unknown_while_an_area_is_not_live(east, page):
+    expect(page.locator("#selection")).to_contain_text("Not registered")
+    east.observer.bodies.clear()
+    expect(page.locator("#selection")).to_contain_text("UnknownIt holds nothing in the live areas")
+    expect(page.locator("#counts")).to_contain_text("2 unknown")
+
+
+def test_an_area_is_dead_only_if_its_replicas_show_that(east, page):
+    for health, expected in [
+        (create_failure(), "CUT OFF"),
+        (create_failure(1, 2), "DEAD"),
+        (create_failure(1, 1), "CUT OFF"),
+        (create_failure(7, age_ms=0), "DEAD"),
+        (create_failure(3, age_ms=0), "failing"),
+    ]:
+        east.set_report(health=health)
+        expect(page.locator("#areas tr").last).to_contain_text(expected)
+
+
+def test_a_train_that_queues_up_to_the_border_of_a_failed_area_waits_for_that(west, east, page):
+    reason = {"kind": "held", "block": 1, "holder": 1}
+    obstruction = {"reason": reason, "awaited_train": 1, "dependency": {"train": 1, "block": 1}}
+    train = create_train(0, [0], "waiting", reason) | {"obstruction": obstruction}
+    west.set_report([train | {"awaited_exit": 4}, create_train(1, [2])], block_flags="050500")
+    expect(page.locator("#selection li")).to_contain_text(["W1 is held by train 1", "Running"])
+    east.observer.bodies.clear()
+    expect(page.locator("#selection li")).to_have_count(1)
+    expect(page.locator("#selection li")).to_contain_text("It waits for track in east")
+
+
+def test_a_closure_is_in_force_only_if_its_parts_in_all_areas_are(west, east, page):
+    def set_closures(area, tracks):
+        closure = {"kind": "closure", "owner": 0, "first_block": 0, "block_count": 1}
+        closures = [closure | {"id": key, "track": track} for key, track in tracks.items()]
+        area.set_report(restrictions=closures, restriction_count=len(closures))
+
+    clear, rows = {"state": "clear"}, page.locator("#restrictions li")
+    set_closures(west, {6: clear, 7: clear})
+    set_closures(east, {7: {"state": "held", "block": 0}})
+    expect(rows).to_contain_text(
+        ["E0 is held", "Clear here, but in east NOT YET IN FORCE: E0 is held", "In force"]
+    )
+    set_closures(east, {7: clear})
+    expect(rows).to_contain_text(["In force"] * 3)
+    east.observer.bodies.clear()
+    expect(rows).to_contain_text(["Clear here, but in east UNKNOWN", "In force"])
+
+
+def test_a_train_has_the_names_of_all_areas_and_lists_a_kept_block_apart(west, east, page):
+    west.set_report([create_train(1, [0])], block_flags="040000", train_names=[[1, "New"]])
+    east.set_report([create_train(1, [0, 2])], block_flags="050400", train_names=[[1, "Old"]])
+    selection = page.locator("#selection")
+
+    def is_found():
+        search_for(page, "New")
+        return "Train 1" in selection.text_content()
+
+    wait_until(is_found)
+    expect(selection).to_contain_text("“New / Old”")
+    expect(selection).to_contain_text("its rear: E0, E1Also holds, apart from that path: W0")
