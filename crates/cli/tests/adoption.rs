@@ -374,6 +374,43 @@ fn machines_that_were_down_catch_up_with_two_recoveries_and_new_recovery_keys() 
             .status
             .success()
     });
+    for line in ["audit verify", "audit journey --train=0"] {
+        let output = run_vumara(&room.0.0, line.split(' ').chain(["--cluster=."]));
+        support::assert_refused(&output, &["a whole epoch before epoch=2"]);
+    }
+}
+
+#[test]
+fn a_journey_has_the_grants_that_a_recovery_lost_only_with_their_epoch() {
+    let mut cluster = start_cluster();
+    let room = Machine::install(&cluster, "room");
+    let _observer = room.start_observer();
+    room.wait_for_logged_epochs(&[0]);
+    kill_replicas(&mut cluster, 5..7);
+    cluster.grant_path();
+    let journey = "audit journey --train=0";
+    wait_until("the log has the grant", || {
+        room.run_line(journey, 0).contains("B2")
+    });
+    kill_replicas(&mut cluster, 0..5);
+    (5..7).for_each(|index| cluster.spawn_replica(index));
+    recover_cluster(&mut cluster, &[5, 6], "--accept-data-loss");
+    room.wait_for_logged_epochs(&[0, 1]);
+
+    let output = run_vumara(&room.0.0, journey.split(' ').chain(["--cluster=."]));
+    let [text, warnings] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+    assert!(
+        output.status.success() && !text.contains("granted"),
+        "{output:?}"
+    );
+    assert!(
+        warnings.contains("has lost the batches of epoch 0"),
+        "{warnings}"
+    );
+    let text = room.run_line(&format!("{journey} --epoch=0"), 0);
+    assert!(text.contains("(lost by a recovery): granted"), "{text}");
+    let text = room.run_line("audit holder --block=B2 --epoch=0", 0);
+    assert!(text.contains("LOST"), "{text}");
 }
 
 #[test]

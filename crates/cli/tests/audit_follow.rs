@@ -4,10 +4,14 @@
 mod follower;
 mod support;
 
+use std::io::{BufRead, BufReader};
+use std::process::Command;
+
 use follower::Follower;
 use serde_json::{Value, json};
-use support::{GRANTED_PATH, LocalCluster, TIMEOUT, run_vumara};
+use support::{BINARY, GRANTED_PATH, LocalCluster, TIMEOUT, run_vumara, wait_until};
 use vumara_authority::Request;
+use vumara_launcher::ChildProcess;
 
 /// Returns the lines of `kinds`, without the fields that all lines have.
 fn select_changes(lines: &[Value], kinds: &[&str]) -> Vec<Value> {
@@ -85,4 +89,20 @@ fn follower_prints_each_change_once_and_resumes_from_a_height() {
     let state = [expected[0].clone(), impose(5, "B6"), expected[1].clone()];
     assert_eq!(select_changes(&lines, &KINDS), state);
     assert!(select_changes(&lines, &["occupancy"]).contains(&occupied));
+}
+
+#[test]
+fn follower_of_a_stopped_observer_exits_when_its_reader_closes_the_pipe() {
+    let cluster = LocalCluster::start();
+    let observer = cluster.start_observer();
+    cluster.wait_for_audit_height(1);
+    drop(observer);
+    let (reader, writer) = std::io::pipe().unwrap();
+    let mut command = Command::new(BINARY);
+    command.args(["audit", "export", "--follow", "--cluster"]);
+    command.arg(&cluster.directory.0).stdout(writer);
+    let log_path = cluster.directory.0.join("follower.log");
+    let mut follower = ChildProcess::spawn(command, &log_path, &[]).unwrap();
+    assert!((BufReader::new(reader).lines()).any(|line| line.unwrap().contains("progress")));
+    wait_until("the follower exits", || follower.poll_exit().is_some());
 }

@@ -82,6 +82,17 @@ fn both_epochs_replay_to_the_certified_answers() {
     }
 }
 
+#[test]
+fn a_query_of_the_present_is_refused_under_an_outdated_cluster_file() {
+    let directory = extract_fixture(ARCHIVE);
+    for query in ["holder --block=B0", "export", "journey --train=0"] {
+        let line = format!("audit {query} --cluster=epoch-0 --log=audit");
+        let output = support::run_vumara(directory.path(), line.split(' '));
+        support::assert_refused(&output, &["the log continues in epoch=1"]);
+        run_command(directory.path(), &format!("{line} --epoch=0"));
+    }
+}
+
 /// Returns each retired block with its successors, and whether they are complete.
 fn list_entries(successions: &[Succession]) -> Vec<(u32, Vec<u32>, bool)> {
     let list_successors = |it: &Succession| it.successors.iter().map(|block| block.0).collect();

@@ -77,7 +77,8 @@ pub fn encode_metrics(
             switches.clamped_count,
         ),
     ];
-    for (name, help, value) in gauges {
+    // A default of 0 while the threads start would make every retained gap look new.
+    for (name, help, value) in gauges.into_iter().filter(|_| !status.sources.is_empty()) {
         registry.register(name, help, ConstGauge::new(value));
     }
     if let Some(margin) = fault_margin {

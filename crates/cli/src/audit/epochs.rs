@@ -1,6 +1,7 @@
 //! Selects the epochs of an audit log.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use vumara_config::ClusterConfig;
@@ -55,6 +56,32 @@ pub fn select_logged_epochs(
     })
 }
 
+/// Returns whether a recovery has discarded `epoch` in the history of `newest`.
+pub fn is_discarded(epoch: u32, newest: &ClusterConfig) -> bool {
+    let ancestors = (newest.inheritance.as_ref()).map_or(&[][..], |it| &it.ancestors);
+    (ancestors.first()).is_some_and(|oldest| (oldest.epoch..newest.epoch).contains(&epoch))
+        && ancestors.iter().all(|it| it.epoch != epoch)
+}
+
+pub fn describe_loss(epoch: u32, first_height: u64) -> String {
+    format!("a recovery has lost the batches of epoch {epoch} from height {first_height}")
+}
+
+pub fn warn_of_loss(summary: &ReplaySummary) {
+    if let Some(height) = summary.lost_from_height {
+        print_diagnostic!("warning: {}", describe_loss(summary.epoch, height));
+    }
+}
+
+/// Returns the omission of a query that should reach the present, if `log` is the newest proven epoch
+/// but not the newest recorded one.
+pub fn describe_later_epoch(log: &AuditLog) -> Option<String> {
+    let epoch = log.get_next_epoch()?;
+    Some(format!(
+        "the log continues in epoch={epoch}: pass its cluster file, or --epoch for an earlier one"
+    ))
+}
+
 /// Leaves in the `summaries` of one log's epochs only those other segments that none has verified.
 pub fn count_unverified_segments(summaries: Vec<&mut ReplaySummary>) {
     let verified_count: usize = summaries.iter().map(|it| it.segment_count).sum();
@@ -95,14 +122,31 @@ impl EpochArguments {
         &self,
         from_height: Option<u64>,
         mut visit: impl FnMut(&FeedLine) -> Result<()>,
+        wait: impl Fn(Duration) -> Result<()>,
     ) -> Result<()> {
+        let (path, configs) = self.resolve_epochs()?;
+        let segments = list_segments(&path)?;
+        let is_logged =
+            |config: &&ClusterConfig| segments.iter().any(|it| it.epoch == config.epoch);
+        let first_config = (self.epoch).and_then(|epoch| {
+            configs
+                .iter()
+                .filter(is_logged)
+                .find(|it| it.epoch >= epoch)
+        });
         // Two epochs can have different batches of one height.
-        let is_unambiguous = self.epoch.is_some() || self.resolve_epochs()?.1.len() == 1;
-        let mut start =
-            (from_height.filter(|_| is_unambiguous)).map_or(FeedStart::End, FeedStart::Height);
-        let mut log = self.open_log()?;
+        let is_unambiguous = self.epoch.is_some() || configs.len() == 1;
+        let mut start = match from_height.filter(|_| is_unambiguous) {
+            Some(_) if first_config.map(|it| it.epoch) > self.epoch => FeedStart::Height(0),
+            Some(height) => FeedStart::Height(height),
+            None => FeedStart::End,
+        };
+        let mut log = match first_config {
+            Some(config) => self.open_epoch(&path, config)?,
+            None => self.open_log()?,
+        };
         loop {
-            let next_epoch = log.follow_changes(start, &mut visit)?;
+            let next_epoch = log.follow_changes(start, &mut visit, &wait)?;
             let (path, configs) = self.resolve_epochs()?;
             ensure!(
                 configs.iter().any(|it| it.epoch == next_epoch),

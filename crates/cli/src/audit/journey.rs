@@ -3,14 +3,14 @@
 use std::io::Write;
 
 use anyhow::Result;
-use vumara_authority::{Command, CommandReply, Restriction, TrainId};
+use vumara_authority::{Command, CommandReply, Outcome, Request, Restriction, TrainId};
 use vumara_layout::escape_invisible;
 use vumara_observer::audit::{Event, EventDetail, EventFilter, Interval};
 
 use super::network::{AreaLogs, InArea, check_coverages};
 use super::output::{describe_batch, write_json};
 
-/// Prints the grants and releases of `train`, its sessions, and the orders that took effect on it.
+/// Prints the grants and releases of `train`, its sessions, and the orders that were proposed or took effect.
 pub fn write_journey(
     output: &mut impl Write,
     logs: &AreaLogs,
@@ -36,11 +36,16 @@ pub fn write_journey(
         } else {
             ""
         };
+        let loss = if event.is_lost {
+            " (lost by a recovery)"
+        } else {
+            ""
+        };
         let (time, height, description) =
             (&event.time, event.height, escape_invisible(&description));
         Ok(writeln!(
             output,
-            "{time}{dispute} {area}height {height}: {description}"
+            "{time}{dispute} {area}height {height}{loss}: {description}"
         )?)
     })?;
     for coverage in coverages.iter().filter(|_| !prints_json) {
@@ -74,11 +79,25 @@ fn describe_step(event: &Event, subject: TrainId) -> Option<String> {
             .map(|(effect, names)| format!("{effect} {names:?}")),
     );
     match &event.detail {
-        EventDetail::Request { train, .. } if *train == subject => {}
-        EventDetail::Session { train, reply, .. }
-            if *train == subject && !reply.authority.is_empty() =>
-        {
-            parts.push("opened a new session while it held blocks".to_owned());
+        EventDetail::Request {
+            train,
+            request,
+            reply,
+        } if *train == subject => {
+            if *request == Request::Deregister && matches!(reply.outcome, Outcome::Accepted(_)) {
+                parts.push("deregistered".to_owned());
+            }
+        }
+        EventDetail::Session {
+            train,
+            reply,
+            is_continuation,
+            ..
+        } if *train == subject && !reply.authority.is_empty() => {
+            parts.push(match is_continuation {
+                true => "renewed its session with other keys".to_owned(),
+                false => "opened a new session while it held blocks".to_owned(),
+            });
         }
         EventDetail::Command {
             dispatcher,
@@ -89,9 +108,32 @@ fn describe_step(event: &Event, subject: TrainId) -> Option<String> {
             let order = describe_order(command.split_serial().0)?;
             parts.insert(0, format!("dispatcher {} {order}", dispatcher.0));
         }
+        // In a batch of version 3, a command with `expires_at_ms == 0` proposed nothing.
+        EventDetail::Command {
+            dispatcher,
+            command,
+            reply: CommandReply::AwaitingConfirmation { expires_at_ms: 1.. },
+        } => {
+            let proposal = describe_proposal(command.split_serial().0)?;
+            parts.push(format!("dispatcher {} proposed {proposal}", dispatcher.0));
+        }
         _ => return None,
     }
     (!parts.is_empty()).then(|| parts.join("; "))
+}
+
+fn describe_proposal(command: &Command) -> Option<String> {
+    let (subject, train) = match command {
+        Command::Lift { id } => return Some(format!("to lift restriction {}", id.0)),
+        Command::RevokeKeys { .. } => return Some("to revoke its keys".to_owned()),
+        Command::BeginRemoval { train } => ("to begin the removal of", train),
+        Command::CompleteRemoval { train } => ("to complete the removal of", train),
+        Command::ReinstateTrain { train } => ("to reinstate", train),
+        Command::PermitOnSight { train, .. } => ("an on-sight permit for", train),
+        Command::PermitPassage { train, .. } => ("a passage for", train),
+        _ => return None,
+    };
+    Some(format!("{subject} train {}", train.0))
 }
 
 fn describe_order(command: &Command) -> Option<String> {

@@ -12,14 +12,18 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use vumara_authority::{BlockId, TrainId};
 use vumara_config::ClusterConfig;
-use vumara_observer::audit::{AuditLog, EventFilter, FeedChange, Interval, Step, describe_answer};
+use vumara_observer::audit::{
+    AuditLog, EventFilter, FeedChange, FeedLine, Interval, Step, describe_answer,
+};
 use vumara_observer::{add_stored_changes, list_epochs, parse_time};
 use vumara_protocol::AnswerCertificate;
 
 use crate::arguments::ClusterArgument;
-use epochs::{EpochArguments, count_unverified_segments, select_epoch};
+use epochs::{
+    EpochArguments, count_unverified_segments, describe_later_epoch, select_epoch, warn_of_loss,
+};
 use network::{AreaLogs, InArea, check_coverages};
-use output::{write_holder, write_json, write_summary};
+use output::{wait_for_closed_output, write_holder, write_json, write_summary};
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -182,7 +186,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
             let mut summaries: Vec<_> = verify_logs.collect::<Result<_>>()?;
             count_unverified_segments(summaries.iter_mut().collect());
             let mut result = Ok(());
-            for (epoch_log, summary) in logs.iter().zip(summaries) {
+            for (epoch_log, mut summary) in logs.iter().zip(summaries) {
+                if log.epoch.is_none() {
+                    summary.include_missed_epochs(Interval::ALL);
+                }
                 if logs.len() > 1 && !json {
                     writeln!(output, "Epoch {}:", summary.epoch)?;
                 }
@@ -239,12 +246,21 @@ pub fn run(arguments: Arguments) -> Result<()> {
             height,
             json,
         } => {
-            let mut log = open_block_log(&log, Some(&block))?;
-            let block = find_block(&mut log, &block)?;
-            let report = match height {
+            let is_present = (log.epoch, at, height) == (None, None, None);
+            let find_holder = |log: &AuditLog, block| match height {
                 Some(height) => log.find_holder_at_height(block, height),
+                None if let Some(reason) = describe_later_epoch(log).filter(|_| is_present) => {
+                    bail!(reason)
+                }
                 None => log.find_holder(block, at),
-            }?;
+            };
+            let (report, log) = if log.is_network() {
+                AreaLogs::locate(&log)?.query_block(&block, find_holder)?
+            } else {
+                let mut log = log.open_log()?;
+                let block = find_block(&mut log, &block)?;
+                (find_holder(&log, block)?, log)
+            };
             match json {
                 true => write_json(output, &report)?,
                 false => write_holder(output, &report)?,
@@ -257,19 +273,20 @@ pub fn run(arguments: Arguments) -> Result<()> {
             follow: true,
             ..
         } => {
-            log.follow_changes(interval.from_height, |line| {
+            let write_line = |line: &FeedLine| {
                 write_json(output, line)?;
                 if let FeedChange::Progress = line.change {
                     output.flush()?;
                 }
                 Ok(())
-            })?;
+            };
+            log.follow_changes(interval.from_height, write_line, wait_for_closed_output)?;
         }
         Arguments::Export {
             log,
             interval,
             train,
-            block: None,
+            block,
             reports,
             follow: false,
         } if log.is_network() => {
@@ -278,7 +295,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 block: None,
                 has_all_reports: reports,
             };
-            let logs = AreaLogs::locate_all_epochs(&log)?;
+            let mut logs = AreaLogs::locate_all_epochs(&log)?;
+            if let Some(name) = block {
+                logs.select_block(name)?;
+            }
             let coverages = logs.merge_events(interval.to_interval(), filter, |area, value| {
                 write_json(output, &InArea { area, value })
             })?;
@@ -301,23 +321,25 @@ pub fn run(arguments: Arguments) -> Result<()> {
             )?;
         }
         Arguments::Export {
-            log,
+            log: arguments,
             interval,
             train,
             block,
             reports,
             follow: false,
         } => {
-            let mut log = open_block_log(&log, block.as_deref())?;
+            let (mut log, bounds) = (arguments.open_log()?, interval.to_interval());
             train.map_or(Ok(()), |train| check_train(&mut log, TrainId(train)))?;
             let filter = EventFilter {
                 train: train.map(TrainId),
                 block: block.map(|name| find_block(&mut log, &name)).transpose()?,
                 has_all_reports: reports,
             };
-            let summary = log.export_events(interval.to_interval(), filter, |event| {
-                write_json(output, event)
-            })?;
+            let mut summary =
+                log.export_events(bounds, filter, |event| write_json(output, event))?;
+            warn_of_loss(&summary);
+            let needs_present = arguments.epoch.is_none() && !bounds.has_end();
+            (summary.omissions).extend(describe_later_epoch(&log).filter(|_| needs_present));
             check_completeness(&log, &summary.omissions, interval.allow_gaps)?;
         }
         Arguments::Replay { log, interval } => {
@@ -328,25 +350,21 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 }
                 _ => Ok(()),
             })?;
+            warn_of_loss(&summary);
             check_completeness(&log, &summary.omissions, interval.allow_gaps)?;
         }
     }
     Ok(output.flush()?)
 }
 
-/// In a network, `block` selects the area.
-fn open_block_log(arguments: &EpochArguments, block: Option<&str>) -> Result<AuditLog> {
-    match block.filter(|_| arguments.is_network()) {
-        Some(name) => AreaLogs::locate(arguments)?.find_block_log(name),
-        None => arguments.open_log(),
-    }
-}
-
-fn check_train(log: &mut AuditLog, TrainId(train): TrainId) -> Result<()> {
-    if train >= log.roster().train_count {
+fn check_train(log: &mut AuditLog, train: TrainId) -> Result<()> {
+    if train.0 >= log.roster().train_count {
         log.load_logged_changes()?;
     }
-    let train_count = log.roster().train_count;
+    check_train_count(train, log.roster().train_count)
+}
+
+fn check_train_count(TrainId(train): TrainId, train_count: u32) -> Result<()> {
     ensure!(
         train < train_count,
         "--train={train} must be less than train_count={train_count}"

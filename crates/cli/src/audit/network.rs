@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use std::sync::mpsc;
 use std::thread;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use serde::Serialize;
+use vumara_authority::{BlockId, TrainId};
 use vumara_config::{ClusterConfig, NetworkListing};
 use vumara_execution::Implementation;
 use vumara_observer::audit::{
@@ -14,9 +15,12 @@ use vumara_observer::audit::{
 };
 use vumara_observer::format_time;
 
-use super::epochs::{EpochArguments, count_unverified_segments, select_logged_epochs};
+use super::epochs::{
+    EpochArguments, count_unverified_segments, describe_later_epoch, describe_loss, is_discarded,
+    select_logged_epochs,
+};
 use super::output::{write_json, write_summary};
-use super::{check_omissions, check_train};
+use super::{check_omissions, check_train_count};
 
 /// The events that one area's replay may be ahead of the output.
 const MAX_QUEUED_EVENT_COUNT: usize = 256;
@@ -27,12 +31,20 @@ const MAX_END_DIFFERENCE_MS: u64 = 10_000;
 struct AreaLog {
     name: Option<String>,
     source: Result<(ClusterConfig, PathBuf)>,
+    /// Whether a recovery has discarded the epoch. It is false with `--epoch`.
+    is_discarded: bool,
+    /// Whether it is the area's last selected epoch.
+    is_newest: bool,
 }
 
 pub struct AreaLogs {
     areas: Vec<AreaLog>,
     implementation: Implementation,
     has_selected_epoch: bool,
+    /// The name that selects events. Each area and epoch has its own identifier for it.
+    block_name: Option<String>,
+    /// The latest end of the logs that `block_name` has excluded from `areas`.
+    other_end_ms: u64,
 }
 
 /// One area's result, and why it is incomplete.
@@ -52,30 +64,41 @@ pub struct InArea<'a, T> {
     pub value: T,
 }
 
+impl AreaLog {
+    fn describe_error(&self, error: &anyhow::Error) -> String {
+        format_omission(self.name.as_deref(), format!("{error:#}"))
+    }
+}
+
 impl AreaLogs {
     /// Selects the newest epoch of each area's log.
     pub fn locate(arguments: &EpochArguments) -> Result<Self> {
         let mut logs = Self::locate_all_epochs(arguments)?;
-        logs.areas.reverse();
-        logs.areas
-            .dedup_by(|first, second| first.name == second.name);
-        logs.areas.reverse();
+        logs.areas.retain(|area| area.is_newest);
         Ok(logs)
     }
 
     /// An area's log is `audit` beside its cluster file, or the directory with its name in `--log`.
     pub fn locate_all_epochs(arguments: &EpochArguments) -> Result<Self> {
         let mut areas = Vec::new();
-        let mut add_area = |name: Option<String>, epochs: Result<(PathBuf, Vec<_>)>| match epochs {
-            Ok((path, configs)) => areas.extend(configs.into_iter().map(|config| AreaLog {
-                name: name.clone(),
-                source: Ok((config, path.clone())),
-            })),
-            Err(error) => areas.push(AreaLog {
-                name,
-                source: Err(error),
-            }),
-        };
+        let mut add_area =
+            |name: Option<String>, epochs: Result<(PathBuf, Vec<ClusterConfig>)>| match epochs {
+                Ok((path, configs)) => {
+                    let newest = &configs[configs.len() - 1];
+                    areas.extend(configs.iter().map(|config| AreaLog {
+                        name: name.clone(),
+                        source: Ok((config.clone(), path.clone())),
+                        is_discarded: is_discarded(config.epoch, newest),
+                        is_newest: config.epoch == newest.epoch,
+                    }))
+                }
+                Err(error) => areas.push(AreaLog {
+                    name,
+                    source: Err(error),
+                    is_discarded: false,
+                    is_newest: true,
+                }),
+            };
         match arguments.log.cluster.load_network_listing()? {
             Some(_) if arguments.epoch.is_some() => bail!("--epoch needs one area as --cluster"),
             Some(NetworkListing { path, areas }) => {
@@ -97,6 +120,8 @@ impl AreaLogs {
             areas,
             implementation: arguments.log.implementation.clone(),
             has_selected_epoch: arguments.epoch.is_some(),
+            block_name: None,
+            other_end_ms: 0,
         })
     }
 
@@ -128,29 +153,92 @@ impl AreaLogs {
         }
     }
 
-    /// Opens the log of the area that has the block `name`.
-    pub fn find_block_log(&self, name: &str) -> Result<AuditLog> {
+    /// Returns the result of `query` in the first area in which it succeeds for the block `name`, and
+    /// that area's log. A name can be retired in one area, and live in another.
+    pub fn query_block<T>(
+        &self,
+        name: &str,
+        query: impl Fn(&AuditLog, BlockId) -> Result<T>,
+    ) -> Result<(T, AuditLog)> {
         let (mut errors, mut logs) = (Vec::new(), Vec::new());
         for area in &self.areas {
             match self.open_log(area) {
-                Ok(log) if log.find_block(name).is_some() => return Ok(log),
-                Ok(log) => logs.push(log),
-                Err(error) => {
-                    errors.push(format_omission(area.name.as_deref(), format!("{error:#}")))
-                }
+                Ok(log) => logs.push((area, log)),
+                Err(error) => errors.push(area.describe_error(&error)),
             }
         }
-        for mut log in logs {
-            if log.load_logged_changes().is_ok() && log.find_block(name).is_some() {
-                return Ok(log);
+        // Only a replay shows the changes of which a log has no file.
+        logs.sort_by_cached_key(|(_, log)| log.find_block(name).is_none());
+        for (area, mut log) in logs {
+            let loaded = match log.find_block(name) {
+                Some(_) => Ok(()),
+                None => log.load_logged_changes().map(drop),
+            };
+            match loaded.and_then(|()| (log.find_block(name).map(|it| query(&log, it))).transpose())
+            {
+                Ok(Some(result)) => return Ok((result, log)),
+                Ok(None) => {}
+                Err(error) => errors.push(area.describe_error(&error)),
             }
         }
-        ensure!(
-            errors.is_empty(),
-            "--block={name:?} is in no area whose log is readable: {}",
-            errors.join("; ")
+        Err(describe_absent_block(name, &errors))
+    }
+
+    /// Restricts [`Self::merge_events`] to the block `name`, and to the areas that can have had it.
+    pub fn select_block(&mut self, name: String) -> Result<()> {
+        // The last batch time of each area, whether it has had the name, and whether it still has.
+        let ends = self.map_newest_logs(|log| {
+            let (last_batch, layout) = log.load_logged_changes()?;
+            let is_live = (log.find_block(&name))
+                .is_some_and(|block| layout.contains_block(block) && !layout.is_retired(block));
+            Ok((last_batch.time_ms, log.find_block(&name).is_some(), is_live))
+        });
+        let readable_ends = || ends.iter().filter_map(|(_, end)| end.as_ref().ok());
+        if !readable_ends().any(|&(_, has_had_name, _)| has_had_name) {
+            let errors = (ends.iter())
+                .filter_map(|(area, end)| Some(area.describe_error(end.as_ref().err()?)));
+            return Err(describe_absent_block(&name, &Vec::from_iter(errors)));
+        }
+        let is_live = readable_ends().any(|&(_, _, is_live)| is_live);
+        let names = Vec::from_iter(
+            (ends.iter())
+                .filter(|(_, end)| end.as_ref().map_or(!is_live, |end| end.1))
+                .map(|(area, _)| area.name.clone()),
         );
-        bail!("--block={name:?} is not in any area's layout")
+        self.other_end_ms = readable_ends().fold(0, |max, end| end.0.max(max));
+        self.areas.retain(|area| names.contains(&area.name));
+        self.block_name = Some(name);
+        Ok(())
+    }
+
+    /// Runs `read` on the newest epoch of all areas at once.
+    fn map_newest_logs<T: Send>(
+        &self,
+        read: impl Fn(&mut AuditLog) -> Result<T> + Sync,
+    ) -> Vec<(&AreaLog, Result<T>)> {
+        let read_area = &|area| (area, self.open_log(area).and_then(|mut log| read(&mut log)));
+        thread::scope(|scope| {
+            let areas = self.areas.iter().filter(|area| area.is_newest);
+            let threads = Vec::from_iter(areas.map(|area| scope.spawn(move || read_area(area))));
+            Vec::from_iter(threads.into_iter().map(join_replay))
+        })
+    }
+
+    /// Fails if all logs are readable, and none has `train`. A change can add it in one area or epoch.
+    fn check_train(&self, train: TrainId) -> Result<()> {
+        let is_listed = |area: &AreaLog| {
+            (area.source.as_ref()).is_ok_and(|(config, _)| train.0 < config.roster.train_count)
+        };
+        if self.areas.iter().any(is_listed) {
+            return Ok(());
+        }
+        let counts = self.map_newest_logs(|log| {
+            log.load_logged_changes()?;
+            Ok(log.roster().train_count)
+        });
+        let max_count =
+            (counts.into_iter()).try_fold(0, |max, (_, count)| count.map(|it| it.max(max)));
+        max_count.map_or(Ok(()), |count| check_train_count(train, count))
     }
 
     /// Verifies each area's log. An unusable one fails the command even with `allows_gaps`.
@@ -162,7 +250,13 @@ impl AreaLogs {
     ) -> Result<()> {
         let mut coverages = thread::scope(|scope| {
             let threads = Vec::from_iter(self.areas.iter().map(|area| {
-                scope.spawn(move || self.replay_area(area, |log| log.verify_batches()))
+                scope.spawn(move || {
+                    self.replay_area(area, |log| {
+                        let mut summary = log.verify_batches()?;
+                        summary.include_missed_epochs(Interval::ALL);
+                        Ok(summary)
+                    })
+                })
             }));
             Vec::from_iter(threads.into_iter().map(join_replay))
         });
@@ -189,12 +283,9 @@ impl AreaLogs {
 
     /// Returns the part of `interval` in the epoch at `index`, if there is one. It is open at an end at
     /// which another epoch of the area continues it.
-    fn clip_interval(&self, index: usize, mut interval: Interval) -> Option<Interval> {
+    fn clip_interval(areas: &[&AreaLog], index: usize, mut interval: Interval) -> Option<Interval> {
         let find_boundary_ms = |later_index: usize| {
-            let (earlier, later) = (
-                &self.areas[later_index.checked_sub(1)?],
-                self.areas.get(later_index)?,
-            );
+            let (earlier, later) = (areas[later_index.checked_sub(1)?], areas.get(later_index)?);
             let (config, _) = later
                 .source
                 .as_ref()
@@ -217,6 +308,31 @@ impl AreaLogs {
         Some(interval)
     }
 
+    /// Passes the selected events of one epoch to `sender`, without lost ones unless `--epoch` names it.
+    fn send_events(
+        &self,
+        log: &mut AuditLog,
+        interval: Interval,
+        mut filter: EventFilter,
+        sender: mpsc::SyncSender<Event>,
+    ) -> Result<ReplaySummary> {
+        if let Some(name) = &self.block_name {
+            if log.find_block(name).is_none() {
+                log.load_logged_changes()?;
+            }
+            filter.block = log.find_block(name);
+            if filter.block.is_none() {
+                return log.replay(interval, |_| Ok(()));
+            }
+        }
+        log.export_events(interval, filter, |event| {
+            if self.has_selected_epoch || !event.is_lost {
+                sender.send(event.clone())?;
+            }
+            Ok(())
+        })
+    }
+
     /// Replays all logs at once, and passes their events to `visit` in the order of their batch times.
     pub fn merge_events(
         &self,
@@ -224,27 +340,39 @@ impl AreaLogs {
         filter: EventFilter,
         mut visit: impl FnMut(Option<&str>, &Event) -> Result<()>,
     ) -> Result<Vec<Coverage<'_>>> {
+        interval.validate()?;
+        (filter.train).map_or(Ok(()), |train| self.check_train(train))?;
         ensure!(
             self.areas.len() == 1 || !has_heights(interval),
             "each area and epoch has its own heights: use --from and --to, or pass one area as --cluster, and --epoch"
         );
+        let (discarded, areas): (Vec<_>, Vec<_>) =
+            self.areas.iter().partition(|it| it.is_discarded);
         let mut coverages = thread::scope(|scope| {
             let (mut queues, mut threads) = (Vec::new(), Vec::new());
-            for (index, area) in self.areas.iter().enumerate() {
+            for (index, &area) in areas.iter().enumerate() {
                 // Wrong clocks can put batches of any epoch into the interval, so none is skipped.
-                let clipped = self.clip_interval(index, interval);
-                let interval = clipped.unwrap_or(interval);
+                let clipped = Self::clip_interval(&areas, index, interval);
                 let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_EVENT_COUNT);
                 let replay = move |log: &mut AuditLog| {
-                    (filter.train).map_or(Ok(()), |train| check_train(log, train))?;
-                    log.export_events(interval, filter, |event| Ok(sender.send(event.clone())?))
+                    let mut summary =
+                        self.send_events(log, clipped.unwrap_or(interval), filter, sender)?;
+                    if clipped.is_none() {
+                        (summary.omissions).retain(|it| it.ends_with(UNCERTAIN_TIME_ADVICE));
+                    }
+                    if !self.has_selected_epoch {
+                        summary.include_missed_epochs(interval);
+                        let needs_present = area.is_newest && !interval.has_end();
+                        (summary.omissions)
+                            .extend(describe_later_epoch(log).filter(|_| needs_present));
+                    }
+                    Ok(summary)
                 };
                 threads.push(scope.spawn(move || {
-                    let mut coverage = self.replay_area(area, replay);
-                    if clipped.is_none() {
-                        (coverage.omissions).retain(|it| it.ends_with(UNCERTAIN_TIME_ADVICE));
-                    }
-                    (clipped.is_some() || !coverage.omissions.is_empty()).then_some(coverage)
+                    let coverage = self.replay_area(area, replay);
+                    let is_incomplete =
+                        coverage.summary.is_some() && !coverage.omissions.is_empty();
+                    (clipped.is_some() || is_incomplete).then_some(coverage)
                 }));
                 queues.push((area.name.as_deref(), receiver.into_iter().peekable()));
             }
@@ -258,9 +386,42 @@ impl AreaLogs {
             anyhow::Ok(Vec::from_iter(threads.into_iter().filter_map(join_replay)))
         })?;
         if !self.has_selected_epoch && !has_heights(interval) {
-            compare_extents(&mut coverages, interval);
+            compare_extents(&mut coverages, interval, self.other_end_ms);
+        }
+        let discarded = discarded.into_iter().filter_map(|area| {
+            let (config, _) = area.source.as_ref().ok()?;
+            Some((
+                area.name.as_deref(),
+                config.epoch,
+                config.genesis.batch.height + 1,
+            ))
+        });
+        let shortened = coverages.iter().filter_map(|coverage| {
+            let summary = coverage.summary.as_ref()?;
+            Some((coverage.area, summary.epoch, summary.lost_from_height?))
+        });
+        for (area, epoch, height) in shortened.chain(discarded) {
+            let advice = if self.has_selected_epoch {
+                ""
+            } else {
+                ", which only --epoch prints"
+            };
+            print_diagnostic!(
+                "warning: {}{advice}",
+                format_omission(area, describe_loss(epoch, height))
+            );
         }
         Ok(coverages)
+    }
+}
+
+fn describe_absent_block(name: &str, errors: &[String]) -> anyhow::Error {
+    match errors {
+        [] => anyhow!("--block={name:?} is not in any area's layout"),
+        _ => anyhow!(
+            "no area's log answers for --block={name:?}: {}",
+            errors.join("; ")
+        ),
     }
 }
 
@@ -269,13 +430,12 @@ fn join_replay<T>(thread: thread::ScopedJoinHandle<'_, T>) -> T {
 }
 
 /// Without a start or an end, one log is complete by itself. In a network it also must reach as far as the others.
-fn compare_extents(coverages: &mut [Coverage<'_>], interval: Interval) {
+fn compare_extents(coverages: &mut [Coverage<'_>], interval: Interval, other_end_ms: u64) {
     let summaries = coverages.iter().flat_map(|it| &it.summary);
     let end_ms = summaries
         .clone()
         .map(|it| it.last_batch.time_ms)
-        .max()
-        .unwrap_or(0);
+        .fold(other_end_ms, u64::max);
     let start_ms = summaries
         .map(|it| it.first_batch.time_ms)
         .min()

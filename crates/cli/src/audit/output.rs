@@ -1,19 +1,44 @@
 //! Formats the results of `vumara audit` as text or JSON.
 
 use std::io::{self, Write};
+use std::time::Duration;
 
 use anyhow::Result;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::retry_on_intr;
 use serde::Serialize;
 use vumara_authority::{BlockRecord, Command, Request, Restriction};
+use vumara_layout::is_invisible;
 use vumara_observer::audit::{Event, EventDetail, HolderReport, ReplaySummary};
 use vumara_observer::format_time;
 use vumara_protocol::BatchId;
 
 use crate::console::describe_owner;
 
+/// Writes one line. A refused command's text can have any character, so invisible ones are escaped.
 pub fn write_json(output: &mut impl Write, value: &impl Serialize) -> Result<()> {
-    serde_json::to_writer(&mut *output, value).map_err(io::Error::from)?;
-    Ok(writeln!(output)?)
+    let text = serde_json::to_string(value)?;
+    let mut rest = text.as_str();
+    while let Some((offset, character)) = rest.char_indices().find(|it| is_invisible(it.1)) {
+        output.write_all(&rest.as_bytes()[..offset])?;
+        for unit in character.encode_utf16(&mut [0; 2]) {
+            write!(output, "\\u{unit:04x}")?;
+        }
+        rest = &rest[offset + character.len_utf8()..];
+    }
+    Ok(writeln!(output, "{rest}")?)
+}
+
+/// Returns after `timeout`, or fails once the reader of standard output has closed it.
+pub fn wait_for_closed_output(timeout: Duration) -> Result<()> {
+    let stdout = io::stdout();
+    // Errors and hang-ups are reported whatever the requested events are.
+    let descriptors = &mut [PollFd::new(&stdout, PollFlags::empty())];
+    let timeout = timeout.try_into()?;
+    match retry_on_intr(|| poll(descriptors, Some(&timeout)))? {
+        0 => Ok(()),
+        _ => Err(io::Error::from(io::ErrorKind::BrokenPipe).into()),
+    }
 }
 
 fn quote_text(text: &str) -> String {
@@ -46,8 +71,17 @@ pub fn write_summary(
     if let count @ 1.. = summary.change_count {
         writeln!(output, "Crossed {count} configuration changes.")?;
     }
+    for gap in &summary.missed_epochs {
+        writeln!(output, "Gap of a whole earlier epoch: {gap}")?;
+    }
     for gap in &summary.gaps {
         writeln!(output, "Gap: {gap}")?;
+    }
+    if let Some(height) = summary.lost_from_height {
+        writeln!(
+            output,
+            "Lost by a recovery: the batches from height {height}"
+        )?;
     }
     if let Some(gap) = summary.missing_end {
         writeln!(output, "Not recorded before the next epoch: {gap}")?;
@@ -167,6 +201,12 @@ pub fn write_holder(output: &mut impl Write, report: &HolderReport) -> io::Resul
         "Block {:?} was {relation} {holder}{name} at {batch}.",
         report.block_name
     )?;
+    if report.is_lost {
+        writeln!(
+            output,
+            "  LOST:         a recovery has lost this batch, so the next epoch may differ"
+        )?;
+    }
     if let Some(train) = report.withheld_for {
         writeln!(
             output,
@@ -175,6 +215,7 @@ pub fn write_holder(output: &mut impl Write, report: &HolderReport) -> io::Resul
         )?;
     }
     let sensor = match report.sensor {
+        _ if report.is_fenced => "fenced after a recovery",
         BlockRecord::Silent => "silent",
         BlockRecord::Clear { .. } => "clear",
         BlockRecord::Occupied => "occupied",
@@ -232,4 +273,20 @@ pub fn write_holder(output: &mut impl Write, report: &HolderReport) -> io::Resul
         )?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn json_escapes_invisible_characters() {
+        let (text, mut line) = ("ö\u{9b}\u{202e}\u{2028}\u{e0041}\n", Vec::new());
+        write_json(&mut line, &text).unwrap();
+        assert_eq!(
+            line,
+            "\"ö\\u009b\\u202e\\u2028\\udb40\\udc41\\n\"\n".as_bytes()
+        );
+        assert_eq!(serde_json::from_slice::<String>(&line).unwrap(), text);
+    }
 }

@@ -64,6 +64,21 @@ fn journey_joins_the_logs_and_names_an_area_whose_log_is_incomplete() {
     assert!(events.is_sorted_by_key(|it| it["time_ms"].as_u64()));
     let holder = run_command(&network, "audit holder --block B3 --cluster=.");
     assert!(holder.contains("held by train 0"), "{holder}");
+    let reversed = "journey --train 0 --from 2027-01-02T00:00:00Z --to 2027-01-01T00:00:00Z";
+    for arguments in [reversed, "journey --train 1"] {
+        let output = run_audit(arguments);
+        assert!(
+            !output.status.success() && output.stdout.is_empty(),
+            "{output:?}"
+        );
+    }
+    let proposal = "dispatch --cluster=area-1 --dispatcher=1 --timeout-s=60 begin-removal 0";
+    let output = run_vumara(network.directory.path(), proposal.split(' '));
+    assert_eq!(output.status.code(), Some(4), "{output:?}");
+    wait_until("the journey names the proposer", || {
+        String::from_utf8_lossy(&run_audit("journey --train 0").stdout)
+            .contains("dispatcher 1 proposed to begin the removal of train 0")
+    });
     assert!(run_audit("verify").status.success());
     assert_refused(&run_audit("export --from-height 3"), &["its own heights"]);
     assert_refused(
@@ -76,6 +91,10 @@ fn journey_joins_the_logs_and_names_an_area_whose_log_is_incomplete() {
         let output = run_audit("export --train 0");
         String::from_utf8_lossy(&output.stderr).contains("area area-1: its log ends at")
     });
+    assert_refused(
+        &run_audit("export --block B3"),
+        &["area area-1: its log ends at"],
+    );
     fs::remove_dir_all(network.directories[1].0.join("audit")).unwrap();
     for arguments in ["journey --train 0", "verify --allow-gaps"] {
         assert_refused(&run_audit(arguments), &["area area-1: its log is missing"]);

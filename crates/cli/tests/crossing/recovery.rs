@@ -106,6 +106,25 @@ fn console_and_audit_continue_through_a_change_and_a_recovery_of_one_area() {
         );
     }
     assert!(text.contains("Read the log of area-1 in epoch 1"), "{text}");
+    let export = run_command("audit export --block B2 --allow-gaps").stdout;
+    let events = serde_json::Deserializer::from_slice(&export).into_iter::<Value>();
+    let grant = (events.map(Result::unwrap)).find(|it| it["granted"] == json!(["B2"]));
+    assert_eq!(grant.expect("epoch 0 has the grant")["area"], "area-1");
+    let holder = String::from_utf8(run_command("audit holder --block B3").stdout).unwrap();
+    assert!(
+        !holder.contains("disturbed") && holder.contains("Sensor:"),
+        "{holder}"
+    );
+    assert!(
+        new_lines.iter().all(|it| it["state"] != "disturbed"),
+        "{new_lines:?}"
+    );
+    // Only area 1 has train 1.
+    let output = run_command("audit journey --train 1 --allow-gaps");
+    assert!(
+        output.status.success() && !String::from_utf8_lossy(&output.stdout).contains("MISSING"),
+        "{output:?}"
+    );
     let stop_ms = &stop["areas"][1]["results"][0]["batch_time_ms"];
     let output = run_command(&format!(
         "audit journey --train 0 --allow-gaps --from {stop_ms}"
@@ -148,5 +167,11 @@ fn console_and_audit_continue_through_a_change_and_a_recovery_of_one_area() {
     assert_refused(
         &run_command("audit journey --train 0"),
         &["area area-1: its log is read from"],
+    );
+    let position = ["--epoch=0", "--from-height=5"].map(String::from);
+    let resumed = Follower::start_in(&office.path().join("area-1"), &position);
+    assert_eq!(
+        resumed.wait_for_line(|it| it["kind"] == "reset")[0]["epoch"],
+        1
     );
 }

@@ -14,7 +14,8 @@ use vumara_change::{ClusterCommand, ClusterReply, StoredClusterCommand, is_clust
 use vumara_config::ClusterConfig;
 use vumara_layout::{Succession, list_successors};
 use vumara_protocol::{
-    Answer, BatchId, DeviceClass, DeviceRoster, Digest, Input, InputKind, REPORT_STATE_MASK,
+    Answer, BatchId, DeviceClass, DeviceRoster, Digest, Input, InputKind, OPEN_CONTINUATION_FLAG,
+    REPORT_STATE_MASK,
 };
 
 use super::switches::{SwitchChange, SwitchTracker};
@@ -34,6 +35,9 @@ pub struct Event {
     /// Whether the clocks were wrong, so that the batch time is not the true time.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_time_disputed: bool,
+    /// Whether a recovery has lost the batch, so that the next epoch lacks its effects.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_lost: bool,
     /// The input and its reply.
     #[serde(flatten)]
     pub detail: EventDetail,
@@ -73,10 +77,13 @@ pub enum EventDetail {
         observation_height: u64,
         reply: SwitchReply,
     },
-    /// A train opened a session, and was told what it holds.
+    /// A train opened a session, and was told what it holds. With `is_continuation`, its process named
+    /// its own previous session, as after a replacement of keys.
     Session {
         train: TrainId,
         session: u32,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        is_continuation: bool,
         reply: TrainReply,
     },
     /// A train's request.
@@ -213,6 +220,7 @@ impl<'a> EventDecoder<'a> {
         }
         for event in &mut events {
             event.is_time_disputed = self.log.labels.find_dispute(event.height).is_some();
+            event.is_lost = self.log.find_lost_height(event.height).is_some();
         }
         Ok(events)
     }
@@ -313,7 +321,12 @@ impl<'a> EventDecoder<'a> {
     /// Follows rule 26 for a `command` that took effect, and adds the orders that it ended to `subjects`.
     fn follow_yield_command(&mut self, command: &Command, subjects: &mut Subjects) {
         let is_ended = |order: &mut YieldOrder| match *command {
-            Command::Yield { train, .. } | Command::WithdrawYield { train } => order.train == train,
+            Command::Yield {
+                train,
+                block,
+                leader,
+            } => order.train == train || (Some(order.train), order.block) == (leader, block),
+            Command::WithdrawYield { train } => order.train == train,
             Command::BeginRemoval { train } => order.train == train || order.leader == Some(train),
             _ => false,
         };
@@ -364,6 +377,7 @@ impl<'a> EventDecoder<'a> {
                     EventDetail::Session {
                         train,
                         session,
+                        is_continuation: input.header.value == OPEN_CONTINUATION_FLAG,
                         reply,
                     }
                 } else {
@@ -472,12 +486,15 @@ impl<'a> EventDecoder<'a> {
                 subjects.blocks.extend(blocks.extract_if(.., is_ended));
             }
             if let Some((_, reply)) = accepted {
-                self.yield_orders.retain(|order| {
+                let is_order_ended = |order: &mut YieldOrder| {
                     let is_recalled = order.train == train && reply.find_recalled_block().is_some();
                     let has_entered = after.contains(&order.block) && !is_recalled;
-                    (order.train != train && order.leader != Some(train))
-                        || !(is_deregistered || has_entered)
-                });
+                    (order.train == train || order.leader == Some(train))
+                        && (is_deregistered || has_entered)
+                };
+                for order in self.yield_orders.extract_if(.., is_order_ended) {
+                    subjects.add_yield_order(order);
+                }
             }
         }
         subjects.blocks.extend(before.iter().chain(after));
@@ -523,6 +540,7 @@ fn create_event(batch: BatchId, detail: EventDetail) -> Event {
         time: format_time(batch.time_ms),
         time_ms: batch.time_ms,
         is_time_disputed: false,
+        is_lost: false,
         detail,
         granted: Vec::new(),
         released: Vec::new(),

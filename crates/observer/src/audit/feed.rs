@@ -10,7 +10,9 @@ use vumara_execution::{ExecutedBatch, StateMachine};
 use vumara_protocol::BatchId;
 
 use super::events::{EventDecoder, decode_report_state};
-use super::{AuditLog, Event, EventDetail, EventFilter, Step, SwitchChange, get_restricted_blocks};
+use super::{
+    AuditLog, Event, EventDetail, EventFilter, Step, SwitchChange, get_restricted_blocks, is_fenced,
+};
 use crate::format_time;
 
 /// The `version` of every line. Fields and kinds are added without raising it.
@@ -74,6 +76,7 @@ fn list_names(layout: &Layout, blocks: impl IntoIterator<Item = BlockId>) -> Vec
 }
 
 fn describe_restriction(layout: &Layout, id: RestrictionId, imposed: &Restriction) -> FeedChange {
+    let blocks = get_restricted_blocks(imposed).iter().copied();
     FeedChange::Imposed {
         id,
         restriction: match *imposed {
@@ -83,7 +86,7 @@ fn describe_restriction(layout: &Layout, id: RestrictionId, imposed: &Restrictio
             Restriction::StopAll => RestrictionKind::StopAll,
             Restriction::SpeedLimit { speed_kmh, .. } => RestrictionKind::SpeedLimit { speed_kmh },
         },
-        blocks: list_names(layout, get_restricted_blocks(imposed).iter().copied()),
+        blocks: list_names(layout, blocks.filter(|&block| !layout.is_retired(block))),
     }
 }
 
@@ -111,12 +114,13 @@ impl<'a> Feed<'a> {
     pub(super) fn describe_state(&mut self, state: &StateMachine) -> Result<Vec<FeedChange>> {
         self.decoder.decode_step(Step::Restored(state))?;
         let (snapshot, layout) = (state.export_snapshot()?, &state.configuration().layout);
-        self.sensor_states = Vec::from_iter(snapshot.blocks.iter().map(|record| match record {
-            BlockRecord::Silent => None,
+        let get_state = |block: BlockId| match snapshot.blocks[block.index()] {
             BlockRecord::Clear { .. } => Some(SensorState::Clear),
             BlockRecord::Occupied => Some(SensorState::Occupied),
-            BlockRecord::Disturbed => Some(SensorState::Disturbed),
-        }));
+            BlockRecord::Disturbed if !is_fenced(&snapshot, block) => Some(SensorState::Disturbed),
+            BlockRecord::Silent | BlockRecord::Disturbed => None,
+        };
+        self.sensor_states = layout.blocks().map(get_state).collect();
         let mut changes = vec![FeedChange::Reset];
         changes.extend(layout.iter_live_blocks().filter_map(|block| {
             let state = self.sensor_states[block.index()]?;
@@ -137,6 +141,17 @@ impl<'a> Feed<'a> {
             changes.extend((!blocks.is_empty()).then_some(FeedChange::Grant { train, blocks }));
         }
         Ok(changes)
+    }
+
+    /// Forgets what a reader that resumes after `state` may not have. Its last reset can be from any
+    /// earlier height, and lacks the reports that had expired by then, and pending switch commands.
+    pub(super) fn forget_unconfirmed_states(&mut self, state: &StateMachine) -> Result<()> {
+        self.describe_state(state)?;
+        // Rule 2.1 stores some `Clear` reports as `Disturbed`.
+        for state in &mut self.sensor_states {
+            state.take_if(|state| *state == SensorState::Disturbed);
+        }
+        Ok(())
     }
 
     /// Returns the changes of `executed`, which ran on `layout`.

@@ -1,6 +1,5 @@
 //! Reads an audit log while an observer writes it.
 
-use std::fs;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -34,11 +33,13 @@ struct Follower<'a, Visit> {
 
 impl AuditLog {
     /// Passes each change from `start` on to `visit`, until that fails, or the epoch has ended. It
-    /// then returns the log's next epoch. A [`FeedChange::Progress`] precedes every wait for the observer.
+    /// then returns the log's next epoch. A [`FeedChange::Progress`] precedes every call of
+    /// `wait`, which takes the time until the log is read again.
     pub fn follow_changes(
         &self,
         start: FeedStart,
         visit: impl FnMut(&FeedLine) -> Result<()>,
+        wait: impl Fn(Duration) -> Result<()>,
     ) -> Result<u32> {
         self.check_fork()?;
         let first_height = match start {
@@ -67,9 +68,8 @@ impl AuditLog {
                     .filter(|it| (it.epoch, it.height) > (reader.file.epoch, reader.file.height)),
             );
             let path = &reader.file.path;
-            let metadata = fs::metadata(path)
-                .with_context(|| format!("{} was deleted before it was read", path.display()))?;
-            reader.records.extend_limit(metadata.len());
+            (reader.records.reopen_file(path))
+                .with_context(|| format!("cannot continue to read {}", path.display()))?;
             follower.execute_runs(&mut reader)?;
             self.check_fork()?;
             match later_files.first() {
@@ -85,7 +85,7 @@ impl AuditLog {
                 }
                 None => {
                     follower.report_progress()?;
-                    std::thread::sleep(POLL_INTERVAL);
+                    wait(POLL_INTERVAL)?;
                 }
             }
         }
@@ -128,6 +128,9 @@ impl<Visit: FnMut(&FeedLine) -> Result<()>> Follower<'_, Visit> {
                 // A segment repeats the batches that its predecessor has beyond the snapshot.
                 if batch.id().height <= self.state.last_batch().height {
                     continue;
+                }
+                if self.first_height == Some(batch.id().height) {
+                    self.feed.forget_unconfirmed_states(&self.state)?;
                 }
                 let layout = self.state.configuration().layout.clone();
                 let configuration_number = self.state.chain().number();

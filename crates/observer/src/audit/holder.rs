@@ -19,7 +19,7 @@ use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{Batch, BatchId, Input, InputKind};
 
 use super::events::{EventDecoder, get_restricted_blocks};
-use super::{AuditLog, Event, EventDetail, EventFilter, Interval, ReplaySummary};
+use super::{AuditLog, Event, EventDetail, EventFilter, Interval, ReplaySummary, is_fenced};
 use crate::format_time;
 use crate::log::SegmentReader;
 use crate::switches::BlockSwitches;
@@ -43,6 +43,8 @@ pub struct HolderReport {
     pub passage: Option<Passage>,
     /// The block's newest report.
     pub sensor: BlockRecord,
+    /// Whether a recovery's fence applied, under which `sensor` is `Disturbed` also after a `Clear`.
+    pub is_fenced: bool,
     /// The name of each of its switches, with a description of its state.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub switches: Vec<(String, String)>,
@@ -63,6 +65,8 @@ pub struct HolderReport {
     pub permit: Vec<Event>,
     /// Whether the clocks were wrong, so that the time of `batch` is not the true time.
     pub is_time_disputed: bool,
+    /// Whether a recovery has lost `batch`.
+    pub is_lost: bool,
     /// The block's last release, if it was after `searched_from`.
     pub release: Option<Event>,
     /// The batch of the oldest snapshot from which the log was searched.
@@ -180,6 +184,7 @@ impl AuditLog {
             passage: (snapshot.passages.iter().copied())
                 .find(|passage| (Some(passage.train), passage.block) == (holder, block)),
             sensor: snapshot.blocks[block.0 as usize],
+            is_fenced: is_fenced(&snapshot, block),
             switches: (switches.iter_statuses())
                 .map(|it| (it.name.to_owned(), it.to_string()))
                 .collect(),
@@ -195,6 +200,7 @@ impl AuditLog {
             is_by_passage: is_reserved,
             permit: Vec::new(),
             is_time_disputed: self.labels.find_dispute(end.height).is_some(),
+            is_lost: summary.lost_from_height.is_some(),
             release: None,
             searched_from: summary.first_batch,
         };

@@ -32,7 +32,8 @@ impl Interval {
         to_height: u64::MAX,
     };
 
-    pub(super) fn validate(self) -> Result<()> {
+    /// Fails if the bounds are reversed, or look like Unix seconds.
+    pub fn validate(self) -> Result<()> {
         for time_ms in [self.from_ms, self.to_ms] {
             // As seconds these are the years 1973 to 5138, and as milliseconds 1970 to 1973.
             ensure!(
@@ -59,7 +60,8 @@ impl Interval {
         self.from_ms > 0 || self.from_height > 0
     }
 
-    pub(super) fn has_end(self) -> bool {
+    /// Returns whether it ends before the log does.
+    pub fn has_end(self) -> bool {
         self.to_ms < u64::MAX || self.to_height < u64::MAX
     }
 }

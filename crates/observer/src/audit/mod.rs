@@ -6,7 +6,8 @@
 //!
 //! Each segment of a recovered epoch has its manifest, which states where its ancestors end. If an
 //! earlier version recorded no ancestors, and the log lacks the batch that such an epoch continues,
-//! verification names that epoch, and a query is incomplete.
+//! verification names that epoch, and a query is incomplete. The batches after the end that the newest
+//! epoch has kept are lost: they were certified, but no later state has their effects.
 
 mod events;
 mod feed;
@@ -19,10 +20,11 @@ mod tail;
 mod timeline;
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use vumara_authority::{BlockId, Configuration, Layout};
+use vumara_authority::{BlockId, BlockRecord, Configuration, Layout, Snapshot};
 use vumara_config::ClusterConfig;
 use vumara_execution::{ExecutedBatch, Implementation, StateMachine};
 use vumara_protocol::{Batch, BatchId, Checkpoint, DeviceRoster, SnapshotImage};
@@ -41,7 +43,7 @@ use self::successors::Successors;
 use crate::format_time;
 use crate::log::{
     DisputedRange, ForkEvidence, Gap, LABEL_TOLERANCE_MS, LabelRecord, SegmentFile, SegmentHeader,
-    SegmentReader, list_segments,
+    SegmentReader, list_missed_epochs, list_segments,
 };
 
 /// What a replay passes to its caller.
@@ -75,6 +77,10 @@ pub struct ReplaySummary {
     pub matched_checkpoint_count: usize,
     /// The batches that the observer missed.
     pub gaps: Vec<Gap>,
+    /// The batches of the epochs that the observer missed entirely before this one.
+    pub missed_epochs: Vec<Gap>,
+    /// The first height that a recovery has lost, if the replay reached it.
+    pub lost_from_height: Option<u64>,
     /// The batches after the log's end that a recovery carried into a later epoch.
     pub missing_end: Option<Gap>,
     /// A later epoch whose origin is not recorded, and through which recoveries may have carried
@@ -97,6 +103,18 @@ pub struct ReplaySummary {
 }
 
 impl ReplaySummary {
+    /// Adds the missed epochs within `interval` to the omissions, for a query of several epochs.
+    pub fn include_missed_epochs(&mut self, interval: Interval) {
+        let gaps = (self.missed_epochs.iter()).filter(|gap| {
+            gap.from_time_ms.min(gap.to_time_ms) <= interval.to_ms
+                && interval.from_ms <= gap.from_time_ms.max(gap.to_time_ms)
+        });
+        let epoch = self.epoch;
+        (self.omissions).extend(
+            gaps.map(|gap| format!("the log lacks {gap}, a whole epoch before epoch={epoch}")),
+        );
+    }
+
     /// Returns why a later epoch may have the effects of batches after the log's end.
     fn describe_missing_end(&self) -> Option<String> {
         let gap = (self.missing_end)
@@ -131,6 +149,7 @@ pub struct AuditLog {
     /// The batches before the first segment, if a segment of an earlier epoch shows that they were
     /// missed instead of deleted.
     initial_gap: Option<Gap>,
+    missed_epochs: Vec<Gap>,
     successors: Successors,
 }
 
@@ -150,13 +169,9 @@ impl AuditLog {
             config.epoch,
             other_files.len()
         );
-        let read_checkpoint = |file: SegmentFile| {
-            let checkpoint = SegmentHeader::read(&file)?.0.start.checkpoint;
-            Ok((file, checkpoint))
-        };
         let directory = files[0].path.with_file_name(".");
         let config = &crate::changes::add_stored_changes(config, &directory)?;
-        let segments: Vec<_> = (files.into_iter().map(read_checkpoint)).collect::<Result<_>>()?;
+        let segments = read_checkpoints(files)?;
         let initial_gap = Gap::find_between(config.genesis.batch, segments[0].1.batch)
             .filter(|_| other_files.iter().any(|file| file.epoch < config.epoch));
         Ok(Self {
@@ -168,15 +183,30 @@ impl AuditLog {
             implementation,
             segments,
             initial_gap,
+            missed_epochs: list_missed_epochs(config, &other_files),
             successors: Successors::read(&other_files, config.epoch),
             other_epoch_segment_count: other_files.len(),
         })
     }
 
     /// Adds the changes that the log itself publishes, which a copy of it may have no file of.
-    pub fn load_logged_changes(&mut self) -> Result<()> {
+    /// Returns the last batch, and the layout after it.
+    pub fn load_logged_changes(&mut self) -> Result<(BatchId, Arc<Layout>)> {
         let (_, state) = self.replay_from(self.segments.len() - 1, |_| true, |_| Ok(()))?;
-        Ok((state.change_log().iter_published()).try_for_each(|it| self.config.add_change(it))?)
+        (state.change_log().iter_published()).try_for_each(|it| self.config.add_change(it))?;
+        Ok((state.last_batch(), state.configuration().layout.clone()))
+    }
+
+    /// Returns the next epoch that has segments in the log's directory.
+    pub fn get_next_epoch(&self) -> Option<u32> {
+        self.successors.next_epoch
+    }
+
+    /// Returns the first height that a recovery has lost, if the log reaches `height` and that is lost.
+    fn find_lost_height(&self, height: u64) -> Option<u64> {
+        let (epoch, genesis) = (self.config.epoch, self.config.genesis.batch);
+        let kept_height = self.successors.find_kept_height(epoch, genesis.height)?;
+        (height > kept_height).then(|| kept_height + 1)
     }
 
     /// The roster after the newest known change.
@@ -313,6 +343,7 @@ impl AuditLog {
             first_batch: state.last_batch(),
             other_epoch_segment_count: self.other_epoch_segment_count,
             gaps: Vec::from_iter(self.initial_gap.filter(|_| first_index == 0)),
+            missed_epochs: self.missed_epochs.clone(),
             disputed_labels: self.labels.disputed.clone(),
             ..ReplaySummary::default()
         };
@@ -376,6 +407,7 @@ impl AuditLog {
         };
         self.check_stored_layouts(&state)?;
         summary.last_batch = state.last_batch();
+        summary.lost_from_height = self.find_lost_height(summary.last_batch.height);
         if !summary.has_later_batch {
             summary.missing_end = self.successors.find_missing_end(summary.last_batch);
             summary.unrecorded_epoch =
@@ -433,6 +465,31 @@ impl AuditLog {
             batch.height
         )
     }
+}
+
+/// Returns each of `files` with the checkpoint that its header claims. A damaged header before the
+/// newest gets the height in its name and its successor's time, so only a query that needs it fails.
+fn read_checkpoints(files: Vec<SegmentFile>) -> Result<Vec<(SegmentFile, Checkpoint)>> {
+    let mut segments: Vec<(SegmentFile, Checkpoint)> = Vec::new();
+    for file in files.into_iter().rev() {
+        let checkpoint = match (SegmentHeader::read(&file), segments.last()) {
+            (Ok((header, _)), _) => header.start.checkpoint,
+            (Err(error), None) => return Err(error),
+            (Err(_), Some(&(_, mut next))) => {
+                next.batch.height = file.height;
+                next
+            }
+        };
+        segments.push((file, checkpoint));
+    }
+    segments.reverse();
+    Ok(segments)
+}
+
+/// Returns whether a recovery's fence hides the newest report of `block` (rule 28).
+fn is_fenced(snapshot: &Snapshot, block: BlockId) -> bool {
+    snapshot.blocks[block.index()] == BlockRecord::Disturbed
+        && (snapshot.fences.binary_search_by_key(&block, |it| it.block)).is_ok()
 }
 
 /// Checks that `reader`, which was read to its end, had every record that was synced.

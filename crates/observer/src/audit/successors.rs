@@ -2,7 +2,7 @@
 
 use vumara_protocol::{Ancestor, BatchId};
 
-use crate::log::{Gap, SegmentFile, SegmentHeader};
+use crate::log::{Gap, SegmentFile, SegmentHeader, to_batch};
 
 #[derive(Default)]
 pub(super) struct Successors {
@@ -11,16 +11,25 @@ pub(super) struct Successors {
     ends: Vec<Ancestor>,
     /// The other epochs of unknown origin, each with its greatest possible genesis height.
     unknown_starts: Vec<(u32, u64)>,
+    /// The ancestors of the newest epoch, if they are recorded and reach back to this one.
+    lineage: Option<Vec<Ancestor>>,
+    /// The next epoch that has segments.
+    pub next_epoch: Option<u32>,
 }
 
 impl Successors {
     /// Reads the epochs after `epoch` among the sorted `files`.
     pub fn read(files: &[SegmentFile], epoch: u32) -> Self {
         let later = &files[files.partition_point(|file| file.epoch <= epoch)..];
-        let mut successors = Self::default();
+        let mut successors = Self {
+            next_epoch: later.first().map(|file| file.epoch),
+            ..Self::default()
+        };
         for segments in later.chunk_by(|first, second| first.epoch == second.epoch) {
             let first = &segments[0];
             let ancestors = segments.iter().rev().find_map(SegmentFile::read_ancestors);
+            successors.lineage = (ancestors.clone())
+                .filter(|ancestors| ancestors.first().is_some_and(|it| it.epoch <= epoch));
             match ancestors.as_deref() {
                 Some(ancestors @ [oldest, ..]) => {
                     (successors.ends).extend(ancestors.iter().filter(|it| it.epoch == epoch));
@@ -47,12 +56,18 @@ impl Successors {
     /// Returns the kept batches after `last_batch`.
     pub fn find_missing_end(&self, last_batch: BatchId) -> Option<Gap> {
         let end = self.ends.iter().max_by_key(|end| end.height)?;
-        let end = BatchId {
-            height: end.height,
-            time_ms: end.time_ms,
-            ..BatchId::default()
+        Gap::find_between(last_batch, to_batch(end))
+    }
+
+    /// Returns the greatest height of `epoch` that the newest epoch can have kept, or `None` if that
+    /// is unknown. `genesis_height` is the result for a discarded epoch.
+    pub fn find_kept_height(&self, epoch: u32, genesis_height: u64) -> Option<u64> {
+        let Some(lineage) = &self.lineage else {
+            let unknown_heights = self.unknown_starts.iter().map(|it| it.1);
+            return (self.ends.iter().map(|it| it.height).chain(unknown_heights)).max();
         };
-        Gap::find_between(last_batch, end)
+        let end = lineage.iter().find(|it| it.epoch == epoch);
+        Some(end.map_or(genesis_height, |it| it.height))
     }
 
     /// Returns an epoch of unknown origin that may have kept batches after `height`.

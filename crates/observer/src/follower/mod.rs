@@ -5,6 +5,7 @@
 //! correct replica suffices. It adopts a recovered epoch whose manifest 2 recovery keys have
 //! signed, and fetches its genesis from the replicas.
 
+mod backlog;
 mod gap;
 mod parts;
 mod snapshots;
@@ -18,14 +19,14 @@ use parking_lot::Mutex;
 use vumara_config::{ClusterConfig, ObserverKeys};
 use vumara_consensus::Limits;
 use vumara_consensus::message::{Request, Response};
-use vumara_protocol::{BatchId, Checkpoint, MATCH_QUORUM, REPLICA_COUNT, ReplicaId, SnapshotImage};
+use vumara_protocol::{BatchId, Checkpoint, REPLICA_COUNT, ReplicaId, SnapshotImage};
 use vumara_service::Shutdown;
-use vumara_service::follower::BACKLOG_BYTES;
 
 use crate::keys::ReplicaKeys;
 use crate::log::{ForkEvidence, ForkProof, LogPosition, LogWriter, Receipt};
 use crate::time::read_unix_time_ms;
 use crate::{CertifiedCheckpoint, FinalRun};
+use backlog::BacklogDetector;
 use gap::GapDetector;
 use parts::PartialRun;
 use snapshots::SnapshotFetcher;
@@ -36,8 +37,6 @@ use sources::Sources;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// After this many requests without the next batch, the replicas' checkpoints are compared with the log.
 const MIN_STALLED_REQUEST_COUNT: usize = 3 * REPLICA_COUNT;
-/// How long empty responses show that the log is current. It covers several polls.
-const CAUGHT_UP_DURATION: Duration = Duration::from_secs(1);
 
 /// What the follower publishes to the other threads.
 #[derive(Clone, Debug, Default)]
@@ -60,12 +59,9 @@ pub struct Follower {
     compared_batch: Option<BatchId>,
     last_asked: ReplicaId,
     request_due_at: Instant,
-    /// How many more responses prompt a request at once. Short ones from 2 replicas do not end it.
-    backlog_count: usize,
+    backlog: BacklogDetector,
     /// The requests since the log grew.
     request_count: usize,
-    /// The responses since then from replicas that had no later batch, and the time of the last.
-    empty_responses: (usize, Instant),
     gap: GapDetector,
     partial_runs: [PartialRun; REPLICA_COUNT],
     max_partial_bytes: usize,
@@ -84,9 +80,8 @@ impl Follower {
             compared_batch: None,
             last_asked: ReplicaId::FIRST,
             request_due_at: Instant::now(),
-            backlog_count: 0,
+            backlog: BacklogDetector::default(),
             request_count: 0,
-            empty_responses: (0, Instant::now()),
             gap: GapDetector::default(),
             partial_runs: Default::default(),
             // A replica orders up to the next checkpoint beyond its limit.
@@ -207,13 +202,10 @@ impl Follower {
     }
 
     fn append_run(&mut self, run: &FinalRun) -> Result<()> {
-        // A large run is no backlog if it became final after 3 responses without it.
-        let (empty_count, empty_at) = self.empty_responses;
-        let was_current = empty_count >= MATCH_QUORUM && empty_at.elapsed() < CAUGHT_UP_DURATION;
         let receipt = Receipt {
             unix_time_ms: read_unix_time_ms(),
             instant: Instant::now(),
-            is_backlog: self.backlog_count > 0 && !was_current,
+            is_backlog: self.backlog.is_backlog(Instant::now()),
         };
         self.log.record_receipt(run, receipt)?;
         self.log.append_run(run)?;
@@ -246,7 +238,6 @@ impl Follower {
 
     fn record_progress(&mut self) {
         self.request_count = 0;
-        self.empty_responses.0 = 0;
         self.gap = GapDetector::default();
         for run in &mut self.partial_runs {
             run.find_next_height(self.log.last_batch());
@@ -302,7 +293,7 @@ impl Follower {
         let (last_batch, now) = (self.log.last_batch(), Instant::now());
         let is_pruned = retained_height > last_batch.height + 1;
         if batches.is_empty() && !is_pruned {
-            self.empty_responses = (self.empty_responses.0.saturating_add(1), now);
+            self.backlog.record_response(replica, 0, now);
         }
         if self.missing_genesis.is_some() && !batches.is_empty() {
             return Ok(None);
@@ -323,17 +314,14 @@ impl Follower {
             if keys.cluster().configuration_number > self.keys.cluster().configuration_number {
                 (self.keys, self.link_height) = (keys, finalized.height);
             }
-            if byte_count >= BACKLOG_BYTES {
-                self.backlog_count = MATCH_QUORUM;
-            }
+            self.backlog.record_response(replica, byte_count, now);
         } else {
             partial.check_size(self.max_partial_bytes)?;
             self.partial_runs[replica.index()] = partial;
             self.request_next_batches(replica);
             return Ok(None);
         }
-        if self.backlog_count > 0 {
-            self.backlog_count -= 1;
+        if self.backlog.take_request() {
             self.request_due_at = now;
         }
         Ok(run)

@@ -41,6 +41,7 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use vumara_protocol::BatchId;
 
+pub(crate) use ancestors::{list_missed_epochs, to_batch};
 pub use fork::{ForkEvidence, ForkProof};
 pub use labels::{DisputedRange, LABEL_TOLERANCE_MS, Label, LabelRecord, Receipt};
 pub use retention::Retention;

@@ -3,7 +3,7 @@
 //! The checksums only tell an interrupted write from damage. Signatures authenticate the content.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -162,6 +162,22 @@ impl RecordReader {
     /// Continues up to `length`, in a segment that has grown.
     pub fn extend_limit(&mut self, length: u64) {
         self.limit = self.limit.max(length);
+    }
+
+    /// Continues after the last intact record, up to the current length of `path`. A restarted writer
+    /// replaces an incomplete record, and a mirror replaces the whole file.
+    pub fn reopen_file(&mut self, path: &Path) -> io::Result<()> {
+        let mut file = File::open(path)?;
+        let (length, offset) = (file.metadata()?.len(), self.offset);
+        if length < offset {
+            return Err(io::Error::other(format!(
+                "it was truncated to length={length}, below offset={offset}"
+            )));
+        }
+        file.seek(SeekFrom::Start(offset))?;
+        self.input = BufReader::with_capacity(self.input.capacity(), file);
+        (self.pending_length, self.limit) = (None, length);
+        Ok(())
     }
 
     /// Returns the next payload, or `None` if no complete record remains.

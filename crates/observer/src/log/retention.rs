@@ -82,19 +82,23 @@ impl Pruner {
             .alarm_since
             .is_some_and(|since| since.elapsed() >= min_alarm_duration);
         // The observer's clock and the labels must agree, so that one wrong clock deletes nothing.
-        let is_expired = |metadata: &fs::Metadata, next: &SegmentFile| {
+        let is_expired = |metadata: &fs::Metadata, later: &[(SegmentFile, fs::Metadata)]| {
+            let mut headers = later
+                .iter()
+                .filter_map(|it| SegmentHeader::read(&it.0).ok());
             metadata
                 .modified()
                 .is_ok_and(|time| time.elapsed().is_ok_and(|age| age > max_age))
-                && SegmentHeader::read(next).is_ok_and(|(header, _)| {
+                && headers.next().is_some_and(|(header, _)| {
                     Duration::from_millis(
                         newest_time_ms.saturating_sub(header.start_batch().time_ms),
                     ) > max_age
                 })
         };
         let mut retained = files.as_slice();
-        while let [(file, metadata), (next, _), ..] = retained
-            && ((may_delete_early && byte_count > max_bytes) || is_expired(metadata, next))
+        while let [(file, metadata), later @ ..] = retained
+            && !later.is_empty()
+            && ((may_delete_early && byte_count > max_bytes) || is_expired(metadata, later))
         {
             for path in [&file.path, &file.get_discarded_path()] {
                 match fs::remove_file(path) {

@@ -18,7 +18,7 @@ use super::retention::Pruner;
 use super::segment::decode_record;
 use super::{
     ForkEvidence, Gap, Label, LabelRecord, Receipt, Retention, SegmentFile, SegmentHeader,
-    list_segments,
+    list_missed_epochs, list_segments,
 };
 use crate::evidence::get_finalized_batch;
 use crate::keys::ReplicaKeys;
@@ -43,7 +43,7 @@ pub struct LogPosition {
     pub first_batch: Option<BatchId>,
     /// The size of the segments of all epochs.
     pub byte_count: u64,
-    /// The gaps in the current epoch that follow a retained segment.
+    /// The gaps in the current epoch, and the missed epochs before it, that follow a retained segment.
     pub gaps: Vec<Gap>,
     /// Describes the evidence of a fork in the current epoch.
     pub fork: Option<String>,
@@ -469,7 +469,10 @@ impl LogWriter {
             end: (self.segment.as_ref()).map(|segment| (segment.file.clone(), segment.length)),
             first_batch: headers.first().map(SegmentHeader::start_batch),
             byte_count,
-            gaps: initial_gap.into_iter().chain(gaps).collect(),
+            gaps: (list_missed_epochs(&self.config, &retained).into_iter())
+                .chain(initial_gap)
+                .chain(gaps)
+                .collect(),
             is_space_low: self.pruner.alarm_since.is_some(),
             ..std::mem::take(&mut self.position)
         };

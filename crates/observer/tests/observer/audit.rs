@@ -4,6 +4,7 @@ use vumara_authority::{
     BlockId, Command, Encoding, Request, Restriction, RestrictionId, SegmentId, TrainId,
 };
 use vumara_observer::audit::{Event, EventDetail, EventFilter, Interval};
+use vumara_observer::log::list_segments;
 use vumara_observer::{format_time, parse_time};
 
 use vumara_protocol::InputKind;
@@ -415,4 +416,84 @@ fn cites_no_fenced_command_as_the_proposal_of_a_passage() {
     let report = (chain.open_log().unwrap().find_holder(BlockId(2), None)).unwrap();
     let heights = report.permit.iter().map(|event| event.height);
     assert_eq!(Vec::from_iter(heights), [15, 17]);
+}
+
+#[test]
+fn a_damaged_header_fails_only_the_queries_that_need_its_segment() {
+    for damaged_index in [0, 1] {
+        let chain = Chain::create();
+        chain.write_log(&[(0, 6), (6, 10), (10, 14), (14, 18), (18, 30)]);
+        let path = &list_segments(&chain.log_directory).unwrap()[damaged_index].path;
+        let mut bytes = std::fs::read(path).unwrap();
+        bytes[50] ^= 1;
+        std::fs::write(path, bytes).unwrap();
+        let log = chain.open_log().unwrap();
+        let count_batches = |from_height, from_ms| {
+            let interval = Interval {
+                from_height,
+                from_ms,
+                ..Interval::ALL
+            };
+            log.replay(interval, |_| Ok(())).map(|it| it.batch_count)
+        };
+        assert_eq!(count_batches(11, 0).unwrap(), 20);
+        assert_eq!(count_batches(0, get_time_ms(25)).unwrap(), 12);
+        assert_error(count_batches(4, 0), "invalid header");
+        assert_error(count_batches(0, get_time_ms(8)), "invalid header");
+        assert_error(log.verify_batches(), "invalid header");
+        assert_eq!(log.read_tail().unwrap().batches.len(), 12);
+    }
+}
+
+#[test]
+fn exports_each_input_that_ends_a_yield_order_for_its_leader() {
+    let (train, leader, block) = (TrainId(0), TrainId(1), BlockId(5));
+    let create_yield = |train, leader| Command::Yield {
+        train,
+        block,
+        leader,
+    };
+    let (path, unused) = (Vec::new(), Vec::new());
+    // The request of `train` at height 8, and the heights that the leader's export then has.
+    for (request, expected) in [
+        (Request::Release { path, unused }, [6, 10]),
+        (Request::Deregister, [6, 8]),
+    ] {
+        let mut chain = Chain::create();
+        chain.build_batches(get_time_ms, |height| {
+            let (device, kind, payload) = match height {
+                6 => (
+                    2,
+                    InputKind::Command,
+                    create_yield(train, Some(leader)).encode(),
+                ),
+                8 => (0, InputKind::Request, request.encode()),
+                10 => (
+                    2,
+                    InputKind::Command,
+                    Command::WithdrawYield { train }.encode(),
+                ),
+                _ => return crate::chain::list_inputs(height),
+            };
+            vec![create_input(
+                height,
+                BLOCK_COUNT + device,
+                kind,
+                0,
+                &payload,
+            )]
+        });
+        chain.write_log(&[(0, 11)]);
+        let filter = EventFilter {
+            train: Some(leader),
+            ..EventFilter::default()
+        };
+        let (log, mut heights) = (chain.open_log().unwrap(), Vec::new());
+        log.export_events(Interval::ALL, filter, |event| {
+            heights.extend((event.height > 3).then_some(event.height));
+            Ok(())
+        })
+        .unwrap();
+        assert_eq!(heights, expected, "request={request:?}");
+    }
 }

@@ -418,3 +418,20 @@ fn verifies_up_to_a_zeroed_sector_only_if_that_was_not_synced() {
         }
     }
 }
+
+#[test]
+fn a_damaged_header_does_not_stop_the_deletion_by_age() {
+    let chain = Chain::create();
+    drop(chain.write_log(&[(0, 6), (6, 10), (10, 25), (25, 30)]));
+    let paths = list_paths(&chain);
+    std::fs::write(&paths[1], "damaged").unwrap();
+    for path in &paths {
+        let modified_at = std::time::SystemTime::now() - Duration::from_secs(3_600);
+        File::open(path).unwrap().set_modified(modified_at).unwrap();
+    }
+    chain.open_writer(Retention {
+        max_age: Duration::from_secs(15),
+        ..UNLIMITED
+    });
+    assert_eq!(list_paths(&chain), paths[2..]);
+}

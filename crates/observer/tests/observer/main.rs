@@ -2,6 +2,7 @@
 
 mod audit;
 mod chain;
+mod feed;
 mod follower;
 mod keys;
 mod labels;

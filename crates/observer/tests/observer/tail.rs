@@ -5,7 +5,9 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use vumara_observer::audit::ReplaySummary;
+use vumara_authority::BlockId;
+use vumara_config::ClusterConfig;
+use vumara_observer::audit::{EventFilter, Interval, ReplaySummary};
 use vumara_observer::log::record::write_record;
 use vumara_observer::log::{SegmentHeader, SegmentReader, list_segments};
 use vumara_observer::{CertifiedCheckpoint, FinalRun};
@@ -416,6 +418,77 @@ fn a_query_is_incomplete_if_the_next_epoch_kept_another_batch_of_the_same_height
         }
         (chain.config, chain.log_directory) = (config, log_directory);
         assert_eq!(chain.verify_log().unwrap().omissions.is_empty(), is_same);
+    }
+}
+
+/// Records `epoch` in the log of `chain`, and returns the epoch's configuration.
+fn add_epoch(chain: &mut Chain, epoch: u32, ancestors: &[(u32, u64)]) -> ClusterConfig {
+    let (config, log_directory) = (chain.config.clone(), chain.log_directory.clone());
+    let ancestors = Vec::from_iter(ancestors.iter().map(|&(epoch, height)| Ancestor {
+        epoch,
+        height,
+        time_ms: get_time_ms(height),
+        digest: None,
+    }));
+    let files = record_epoch_files(chain, epoch, get_time_ms(100), &ancestors, true);
+    for file in list_segments(files.path()).unwrap() {
+        let name = file.path.file_name().unwrap();
+        fs::copy(&file.path, log_directory.join(name)).unwrap();
+    }
+    chain.log_directory = log_directory;
+    std::mem::replace(&mut chain.config, config)
+}
+
+#[test]
+fn the_batches_that_the_newest_epoch_has_not_kept_are_lost() {
+    // The heights of epoch 0 that epochs 1 and 2 keep. Epoch 2 discards epoch 1.
+    for (kept_heights, expected) in [
+        (&[4][..], Some(5)),
+        (&[12], None),
+        (&[4, 11], Some(12)),
+        (&[12, 4], Some(5)),
+    ] {
+        let mut chain = Chain::create();
+        drop(chain.write_log(&[(0, 12)]));
+        for (epoch, &height) in (1..).zip(kept_heights) {
+            add_epoch(&mut chain, epoch, &[(0, height)]);
+        }
+        let (log, mut lost_heights) = (chain.open_log().unwrap(), Vec::new());
+        let summary = log.export_events(Interval::ALL, EventFilter::default(), |event| {
+            lost_heights.extend(event.is_lost.then_some(event.height));
+            Ok(())
+        });
+        assert_eq!(summary.unwrap().lost_from_height, expected);
+        let is_lost = |height: &u64| expected.is_some_and(|first| *height >= first);
+        assert_eq!(
+            lost_heights,
+            Vec::from_iter([5, 12].into_iter().filter(is_lost))
+        );
+        for height in [4, 5, 12] {
+            let report = log.find_holder_at_height(BlockId(2), height).unwrap();
+            assert_eq!(report.is_lost, is_lost(&height), "height={height}");
+        }
+    }
+}
+
+#[test]
+fn an_epoch_without_segments_between_recorded_ones_is_a_gap() {
+    // Whether epoch 0 is still in the log, the ancestors of epoch 3, and the missed heights.
+    let cases: [(bool, &[_], &[_]); 3] = [
+        (true, &[(0, 4), (1, 9), (2, 20)], &[(5, 9), (10, 20)]),
+        (true, &[(0, 4)], &[]),
+        (false, &[(0, 4), (1, 9), (2, 20)], &[]),
+    ];
+    for (has_epoch_0, ancestors, expected) in cases {
+        let mut chain = Chain::create();
+        drop(chain.write_log(&[(0, 4)]));
+        chain.config = add_epoch(&mut chain, 3, ancestors);
+        if !has_epoch_0 {
+            fs::remove_file(&list_segments(&chain.log_directory).unwrap()[0].path).unwrap();
+        }
+        let gaps = chain.write_log(&[]).position().gaps.clone();
+        let heights = gaps.iter().map(|gap| (gap.first_height, gap.last_height));
+        assert_eq!(Vec::from_iter(heights), expected, "ancestors={ancestors:?}");
     }
 }
 

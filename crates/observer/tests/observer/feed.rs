@@ -1,0 +1,78 @@
+//! The feed of changes, on a log that ends or grows.
+
+use std::cell::Cell;
+use std::fs;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use vumara_authority::SensorState;
+use vumara_observer::audit::{FeedChange, FeedLine, FeedStart};
+use vumara_observer::log::list_segments;
+
+use crate::chain::{Chain, assert_error, get_time_ms, list_inputs};
+
+/// Calls `change_log` when the feed first waits, and returns the lines up to its second wait.
+fn collect_lines(chain: &Chain, start: FeedStart, change_log: impl Fn()) -> Vec<FeedLine> {
+    let (mut lines, has_waited) = (Vec::new(), Cell::new(false));
+    let wait = |_: Duration| -> Result<()> {
+        if has_waited.replace(true) {
+            bail!("the feed has waited twice");
+        }
+        change_log();
+        Ok(())
+    };
+    let visit = |line: &FeedLine| {
+        lines.push(line.clone());
+        Ok(())
+    };
+    let result = chain.open_log().unwrap().follow_changes(start, visit, wait);
+    assert_error(result, "waited twice");
+    lines
+}
+
+#[test]
+fn a_resumed_feed_has_the_report_of_a_sensor_that_a_reset_omitted() {
+    let mut chain = Chain::create();
+    chain.build_batches(get_time_ms, |height| {
+        let mut inputs = list_inputs(height);
+        inputs.retain(|input| input.header.device.0 != 4 || !(4..25).contains(&height));
+        inputs
+    });
+    let list_occupancies = |lines: Vec<FeedLine>| {
+        Vec::from_iter(lines.into_iter().filter_map(|line| match line.change {
+            FeedChange::Occupancy { block, state } => Some((line.height, block, state)),
+            _ => None,
+        }))
+    };
+    drop(chain.write_log(&[(0, 20)]));
+    let reset = list_occupancies(collect_lines(&chain, FeedStart::End, || {}));
+    assert!(
+        reset.len() == 7 && reset.iter().all(|it| it.1 != "B4"),
+        "{reset:?}"
+    );
+    drop(chain.write_log(&[(0, 30)]));
+    let resumed = list_occupancies(collect_lines(&chain, FeedStart::Height(21), || {}));
+    assert_eq!(resumed, [(25, "B4".to_owned(), SensorState::Clear)]);
+}
+
+#[test]
+fn the_feed_continues_after_an_incomplete_record_or_its_file_is_replaced() {
+    for is_mirror in [false, true] {
+        let chain = Chain::create();
+        drop(chain.write_log(&[(0, 12)]));
+        let path = list_segments(&chain.log_directory).unwrap().remove(0).path;
+        let mut bytes = fs::read(&path).unwrap();
+        bytes.truncate(bytes.len() - 20);
+        fs::write(&path, &bytes).unwrap();
+        let lines = collect_lines(&chain, FeedStart::End, || {
+            if is_mirror {
+                fs::remove_file(&path).unwrap();
+                fs::write(&path, &bytes).unwrap();
+            }
+            // The restarted observer gets another run than the incomplete one.
+            let mut writer = chain.write_log(&[]);
+            writer.append_run(&chain.create_run(11..=20)).unwrap();
+        });
+        assert_eq!(lines.last().unwrap().height, 20, "is_mirror={is_mirror}");
+    }
+}

@@ -1,0 +1,8 @@
+# The audit called a fenced sensor disturbed
+
+- **Found by** a model tester.
+- **Symptom:** After a recovery, `holder` and the feed said `disturbed` for sensors that reported `clear`.
+- **Cause:** Both printed the stored record, which a fence overwrites.
+- **Fix:** `holder` names the fence. A `reset` omits the sensor, whose next report follows.
+- **Test:** `console_and_audit_continue_through_a_change_and_a_recovery_of_one_area`.
+- **Cost:** None.
