@@ -12,6 +12,7 @@ from test_vectors import CHALLENGE, VECTORS, get_body
 
 from vumara import Client
 from vumara.config import ReplacedKey, Replica
+from vumara.connection import Connection
 from vumara.crypto import compute_hash
 from vumara.seals import SealVerifier
 from vumara.voter import MAX_VOTES_PER_REPLICA
@@ -268,3 +269,17 @@ def test_held_answers_to_one_input_cost_few_verifications(monkeypatch):
     monkeypatch.setattr(Proof, "verify_contents", lambda *arguments: verified.append(arguments))
     mock.sockets[6].send_frame(FrameType.PONG)
     assert len(verified) == MAX_VOTES_PER_REPLICA
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_connections_end_when_the_key_of_their_seals_is_retired(mock, is_revoked, monkeypatch):
+    monkeypatch.setattr(Connection, "write_output", lambda *_: None)
+    mock.send_votes(VOTERS)
+    mock.client._send_inputs(mock.clock())
+    assert all(each.is_ready for each in mock.client._connections)
+    if is_revoked:
+        mock.device.is_revoked = True
+    else:
+        mock.device.replace_keys(dataclasses.replace(mock.device.keys, generation=1))
+    mock.client._send_inputs(mock.clock())
+    assert not any(each.is_ready for each in mock.client._connections)

@@ -278,7 +278,18 @@ class Client:
             while time.monotonic() < retry_at:
                 self.poll(MAX_POLL_TIMEOUT_S)
 
+    def _close_retired_connections(self) -> None:
+        """A replaced or revoked key's thief could seal notifications for all of the devices."""
+        for connection in self._connections:
+            name = connection.seal_name
+            device = self._devices.get(name[0]) if name else None
+            if device and (
+                device.is_revoked or name != (device.keys.device, device.keys.generation)
+            ):
+                connection.close()
+
     def _send_inputs(self, now_ms: int) -> None:
+        self._close_retired_connections()
         self._link_writer.retry_writes(now_ms)
         connections, round_trip_ms = self._connections, self._round_trips.round_trip_ms
         self._heights.round_trip_ms = round_trip_ms

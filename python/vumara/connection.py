@@ -178,6 +178,11 @@ class Connection:
         """The newest receipt of the ready connection."""
         return self._stream.receipt if self._stream and self.is_ready else None
 
+    @property
+    def seal_name(self) -> tuple[int, int] | None:
+        """The device and generation whose key seals the connection, once it has one."""
+        return self._stream.seals.key_name if self._stream and self._stream.seals else None
+
     def compute_horizon_ms(self, is_unchanged: bool) -> int | None:
         """Return the time before which an unanswered input was lost, if a receipt shows one."""
         if (receipt := self.receipt) is None:

@@ -47,9 +47,14 @@ class SealVerifier:
         self._held_size = 0
 
     @property
+    def key_name(self) -> tuple[int, int]:
+        """The device and generation of the key."""
+        return self._keys.device, self._keys.generation
+
+    @property
     def unproven_names(self) -> set[tuple[int, int]]:
         """The device and generation of the key, unless the replica has proven that it is valid."""
-        return {(self._keys.device, self._keys.generation)} if self._needs_key_proof else set()
+        return {self.key_name} if self._needs_key_proof else set()
 
     def update_keys(self, keys: DeviceKeys) -> None:
         """Use `keys` if they replace the unproven ones."""

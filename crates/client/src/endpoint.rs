@@ -67,6 +67,9 @@ pub enum ConnectionError {
     /// The client has adopted a later epoch.
     #[error("a recovery has ended the epoch")]
     EpochEnded,
+    /// The device whose key sealed the connection has got other keys, or its keys are revoked.
+    #[error("the key of the connection's seals is replaced or revoked")]
+    SealKeyRetired,
     /// The replica sent a manifest or recovery keys that the client's recovery keys have not signed.
     #[error(transparent)]
     InvalidStatement(#[from] StatementError),

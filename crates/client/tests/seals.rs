@@ -4,8 +4,9 @@ mod support;
 
 use support::*;
 use vumara_authority::SensorState;
-use vumara_client::{ConnectionError, Endpoint, GroupId};
-use vumara_protocol::Answer;
+use vumara_client::{ConnectionError, DeviceHandle, Endpoint, GroupId};
+use vumara_protocol::frame::Acknowledgement;
+use vumara_protocol::{Answer, Outcome};
 
 fn start_request() -> (MockCluster, Answer) {
     let mut mock = MockCluster::new();
@@ -76,4 +77,39 @@ fn votes_of_an_earlier_connection_and_unsealed_ones_do_not_count() {
     assert_eq!(mock.take_certificates(), []);
     mock.send_answer(&[4, 5, 6], &answer);
     assert_eq!(mock.take_certificates().len(), 1);
+}
+
+#[test]
+fn a_retired_key_seals_nothing_for_the_other_devices_of_its_connections() {
+    for is_revoked in [false, true] {
+        let mut mock = MockCluster::new();
+        let first = mock.add_sensor(0);
+        let second = mock.add_sensor(1);
+        let keys = derive_keys(0, u16::from(!is_revoked));
+        (mock
+            .client
+            .replace_keys(mock.now, DeviceHandle::Sensor(first), keys))
+        .unwrap();
+        if is_revoked {
+            let open = mock.get_last_input();
+            assert_eq!(mock.connect_counts, [1; 7]);
+            let refusal = Acknowledgement {
+                outcome: Outcome::KeysRevoked,
+                ..create_acknowledgement(&open)
+            };
+            mock.send_acknowledgement(&[0, 1, 2], &open, refusal);
+        }
+        mock.run_for(0);
+        (mock.client).report_state(mock.now, second, SensorState::Occupied);
+        mock.acknowledge_last_input();
+        assert!(
+            !mock
+                .client
+                .has_outstanding_input(DeviceHandle::Sensor(second))
+        );
+        for connection in mock.connections.values() {
+            let [nonce, _] = &mock.nonces[connection];
+            assert_ne!((nonce.device.0, nonce.generation), (0, 0));
+        }
+    }
 }

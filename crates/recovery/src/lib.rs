@@ -318,13 +318,14 @@ pub fn recover_cluster(
         signing_seeds: &signing_seeds,
         log: log.as_ref(),
         settings: &settings,
+        // A rehearsal signs nothing, and binds no later recovery.
         record: RecoveryRecord {
             signed_epoch: if signers.len() >= RECOVERY_QUORUM {
                 epoch
             } else {
                 0
             },
-            fence_duration_ms: if fence_duration_ms > initial_fence_ms {
+            fence_duration_ms: if fence_duration_ms > initial_fence_ms && !signers.is_empty() {
                 fence_duration_ms
             } else {
                 0

@@ -321,6 +321,7 @@ impl Client {
                 self.controllers[controller.0 as usize].replace_keys(now, keys, &mut self.outbox)
             }
         }
+        self.replace_retired_connections(now, with_session!(self, device, group));
         Ok(())
     }
 

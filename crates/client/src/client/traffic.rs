@@ -11,7 +11,9 @@ use crate::sensor::ReceivedAcknowledgement;
 use crate::session::Outbox;
 use crate::signed_session::SignedSession;
 use crate::timing::SWEEP_INTERVAL_US;
-use crate::{Action, ConnectionError, ConnectionId, DeviceHandle, Endpoint, Micros, SessionStatus};
+use crate::{
+    Action, ConnectionError, ConnectionId, DeviceHandle, Endpoint, GroupId, Micros, SessionStatus,
+};
 
 /// The acknowledgements that are parsed before any of them is counted.
 type AcknowledgementRun = ArrayVec<ReceivedAcknowledgement, TAG_BATCH_LENGTH>;
@@ -83,6 +85,31 @@ impl Client {
         while let Some((group, replica)) = self.outbox.connections.lost_connections.pop() {
             for &device in &self.group_members[group.0 as usize] {
                 with_session!(self, device, discard_votes(replica));
+            }
+        }
+    }
+
+    /// Returns whether the key of the connection's seals is replaced or revoked. Its thief could seal
+    /// notifications, which have no other authentication, for every device of the connection.
+    fn has_retired_seal_key(&mut self, connection: ConnectionId) -> bool {
+        let name = self.outbox.connections.find_seal_name(connection);
+        name.is_some_and(|(device, generation)| {
+            self.find_device(device).is_some_and(|device| {
+                with_session!(self, device, keys.generation) != generation
+                    || with_session!(self, device, status) == SessionStatus::KeysRevoked
+            })
+        })
+    }
+
+    /// Replaces each connection of `group` whose seals have a retired key.
+    pub(super) fn replace_retired_connections(&mut self, now: Micros, group: GroupId) {
+        for replica in ReplicaId::all() {
+            if let Some(connection) = self.outbox.connections.get_connection(group, replica)
+                && self.has_retired_seal_key(connection)
+            {
+                self.handle_disconnect(now, connection, ConnectionError::SealKeyRetired);
+                // The device's open waits for the new connection.
+                self.outbox.connections.handle_timeout(now);
             }
         }
     }
@@ -337,6 +364,9 @@ impl Endpoint for Client {
         let Some(state) = self.outbox.connections.begin_read(now, connection) else {
             return;
         };
+        if self.has_retired_seal_key(connection) {
+            return self.replace_retired_connections(now, connection.group);
+        }
         self.discard_votes_of_lost_connections();
         let mut buffer = state.partial_frame;
         let bytes = if buffer.is_empty() {
@@ -353,6 +383,8 @@ impl Endpoint for Client {
             .and_then(|partial_frame| self.outbox.connections.end_read(connection, partial_frame));
         if let Err(error) = result {
             self.handle_disconnect(now, connection, error);
+        } else if self.has_retired_seal_key(connection) {
+            self.replace_retired_connections(now, connection.group);
         } else if state.is_resumed {
             self.resend_on_connection(now, connection, &Priority::ALL);
         }

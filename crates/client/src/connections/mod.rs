@@ -455,7 +455,7 @@ impl Connections {
         let was_usable = stream.get_usable_challenge().is_some();
         let max_backoff_us = match error {
             _ if now >= stream.opened_us + STABLE_AFTER_US => 0,
-            ConnectionError::Timeout => 0,
+            ConnectionError::Timeout | ConnectionError::SealKeyRetired => 0,
             ConnectionError::Io(_) => MAX_IO_BACKOFF_US,
             _ => MAX_BACKOFF_US,
         };

@@ -89,6 +89,12 @@ impl SealState {
 }
 
 impl Connections {
+    /// Names the key of the connection's seals, once it has one.
+    pub(crate) fn find_seal_name(&mut self, connection: ConnectionId) -> Option<KeyName> {
+        let (device, generation, _) = self.find_stream(connection)?.seals.key?;
+        Some((device, generation))
+    }
+
     /// Records the seal of the next frame.
     pub(crate) fn record_seal(&mut self, connection: ConnectionId, seal: Seal) {
         if let Some(stream) = self.find_stream(connection) {
