@@ -59,3 +59,16 @@ Most runs then had 4 power losses in the new program's first 2 s, and all resume
 So was a key replacement of `b7aab04` that the upgrade interrupted, at each of 3 stages.
 
 No test covered the line that recognizes a genesis of version 1, since the simulator sets that flag itself. `replica_without_data_knows_whether_its_epoch_began_under_version_1` now does.
+
+## Version 5
+
+The rules of 0.4.0 are a second frozen copy of `records`, in `version_4`. Version 5 only appends variants and snapshot fields, so that copy uses the current types, and
+the current execution drives it. A copy of the types and of execution, as for versions 1 to 3, would have had about 6,000 more lines.
+
+- **The state converts at the first batch of version 5,** not in `import_snapshot`. A tick whose only sets are a liar's can form a batch of version 4 after the upgrade. A replica that had
+  converted at once would execute it under other rules than an observer.
+- **There is no way back to 0.4.0.** Its state cannot hold the new fields, continued opens or the new replies, and a newer program would replay its later batches under the wrong rules.
+- **The frozen rules have no monitor and no diversity.** With `vumara upgrade`, the old program executes every batch up to the last tick, so that matters only if all replicas are stopped and replaced,
+  and for the audit and `recover`. The remedy would be four frozen implementations and a monitor per release, about 20,000 lines, to vote on a few seconds of batches. No defect is known that it would mask.
+
+`checker/tests/test_previous_release.py` upgrades the real program of 0.4.0 under load, and replays its observer's log to a checkpoint of version 5.

@@ -7,6 +7,7 @@
 - **Test:** `upgrade_withholds_the_blocks_of_a_train_that_has_had_another_session` in `crates/execution/tests/replica/takeover.rs`, which failed before.
 - **Cost:** Those blocks reach other trains no earlier than about 125 s after the upgrade.
 - **Limit:** A block that the old program has already released has no holder in its state, so nothing can withhold it.
+  `upgrade_from_version_2_withholds_a_block_that_was_released_just_before` shows that, as an expected failure. A fence on every block would cover it, at the cost of 130 s without any grant. That is untried.
 
 A restart cannot return to the old rules: a snapshot states the version, and replayed batches carry its flag. An input needs 3 sets, so under the new
 program a batch with inputs always has a correct replica's flagged set, unless the old program made that set.

@@ -322,3 +322,17 @@ fn completed_removal_frees_only_the_withheld_blocks_that_it_releases() {
         assert_eq!(query_holder(&mut fixture), expected);
     }
 }
+
+#[test]
+#[should_panic(expected = "the earlier process may still rely on block 4")]
+fn upgrade_from_version_2_withholds_a_block_that_was_released_just_before() {
+    let mut fixture = Fixture::start_with_rules(get_tables(), BatchVersion::V2);
+    release_in_new_session(&mut fixture);
+    fixture.replica.batch_version = BatchVersion::V5;
+    fixture.replica.execute_batch([]);
+    assert_ne!(
+        request_clear_track(&mut fixture),
+        (GRANTED, 6),
+        "the earlier process may still rely on block 4"
+    );
+}

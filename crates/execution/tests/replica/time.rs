@@ -10,7 +10,7 @@ use vumara_authority::{
 use vumara_execution::{ExecutedBatch, StateMachine, read_snapshot_version};
 use vumara_protocol::BatchVersion::{self, V2, V3, V4, V5};
 use vumara_protocol::input_codec::EncodedInputs;
-use vumara_protocol::{Batch, Input};
+use vumara_protocol::{Batch, Input, InputKind};
 
 /// Train 0 stands on block 0 after height 2. Block 1 has no report.
 struct Machine {
@@ -751,4 +751,46 @@ fn permit_of_version_2_limits_no_occupied_block_and_is_withdrawn_from_held_ones(
             );
         }
     }
+}
+
+/// Each step after the first proves at least 1 s of real time.
+#[test]
+#[should_panic(expected = "the window of 60 s has passed")]
+fn confirmation_after_61_s_is_refused() {
+    let mut machine = Machine::start();
+    let command = Command::BeginRemoval { train: TrainId(0) };
+    machine.execute_steps(1);
+    machine.send_command(0, &command, machine.get_height());
+    machine.execute_steps(61);
+    let reply = machine.send_command(1, &command, machine.get_height());
+    assert_ne!(
+        reply,
+        CommandReply::Applied,
+        "the window of 60 s has passed"
+    );
+}
+
+#[test]
+fn version_4_ignores_later_inputs_and_converts_like_an_export() {
+    let mut machine = Machine::start_with(V4);
+    let deregistration = vumara_authority::Request::Deregister.encode();
+    let withdrawal = Command::WithdrawPermit { train: TrainId(0) };
+    let inputs = [
+        create_input(TRAINS[0], 0, InputKind::Request, &deregistration),
+        create_command(DISPATCHERS[0], 0, &withdrawal),
+    ];
+    let count_answers = |machine: &mut Machine| {
+        let inputs = inputs.each_ref().map(|it| machine.number_input(it, 1));
+        machine.execute_batch(0, inputs).iter_answers().count()
+    };
+    assert_eq!(count_answers(&mut machine), 0);
+    machine.restore_checkpoint();
+    let create_image = |machine: &Machine| machine.state.begin_checkpoint().unwrap().run().unwrap();
+    let image = create_image(&machine);
+    assert_eq!(read_snapshot_version(&image), Some(4));
+    let exported = vumara_execution::export_snapshot(&image, 5).unwrap();
+    assert!(vumara_execution::export_snapshot(&exported, 4).is_err());
+    machine.state.upgrade_state().unwrap();
+    assert_eq!(create_image(&machine).bytes, exported.bytes);
+    assert_eq!(count_answers(&mut machine), 2);
 }
