@@ -18,7 +18,7 @@ use vumara_change::{
 use vumara_consensus::ExecutionEvent;
 use vumara_execution::{DeviceEndpoint, Implementation, StateMachine};
 use vumara_layout::{BlockDefinition, LayoutChange, Succession};
-use vumara_protocol::BatchVersion::{self, V2, V3, V5};
+use vumara_protocol::BatchVersion::{self, V2, V3, V4, V5};
 use vumara_protocol::{
     Answer, AnswerCertificate, AnswerProof, Batch, DeviceClass, DeviceId, DeviceSecrets, Digest,
     Inheritance, Input, InputKind, KEY_ACTIVATION_TICKS, LinkSignature, OwnerClocks,
@@ -119,7 +119,7 @@ impl Fixture {
 
     /// Returns the commands that propose `change` in the encoding of the fixture's version.
     fn split_change(&self, change: &Change) -> Vec<ClusterCommand> {
-        if self.replica.batch_version == V5 {
+        if self.replica.batch_version >= V4 {
             return ClusterCommand::split_change(change);
         }
         let layout = &change.layout;
@@ -195,7 +195,7 @@ impl Fixture {
 
     /// Orders the signatures of `signers` for the newest link, and invalid ones of replicas 1 and 2.
     fn publish_link(&mut self, signers: &[usize]) -> ClusterReply {
-        if self.replica.batch_version < V5 {
+        if self.replica.batch_version < V4 {
             return self.publish_link_by_command(signers);
         }
         let answer = self.get_link_signature().unwrap().answer.clone();
@@ -662,7 +662,7 @@ fn a_peer_that_has_not_executed_the_change_of_its_key_gets_no_results() {
 #[test]
 fn no_report_command_or_query_for_a_retired_block_is_confirmed() {
     use vumara_protocol::Outcome::{Executed, LayoutMismatch, SessionOpened};
-    for version in [V2, V3, V5] {
+    for version in [V2, V3, V4, V5] {
         let mut fixture = Fixture::start_with_rules(get_tables(), version);
         fixture.report_state(1, SensorState::Disturbed);
         let (train, block) = (TrainId(0), BlockId(1));
@@ -749,6 +749,8 @@ fn a_stop_order_covers_the_live_successors_of_its_retired_blocks() {
         (V2, false),
         (V3, false),
         (V3, true),
+        (V4, false),
+        (V4, true),
         (V5, false),
         (V5, true),
     ] {
@@ -876,7 +878,7 @@ fn an_addition_needs_no_succession_for_a_block_that_version_2_replaced_completel
 
 #[test]
 fn a_delayed_change_confirms_no_newer_proposal() {
-    for version in [V2, V3, V5] {
+    for version in [V2, V3, V4, V5] {
         let mut fixture = Fixture::start_with_rules(get_tables(), version);
         let change = fixture.prepare_change(LayoutChange::default(), |_| {});
         let payload = fixture.split_change(&change)[0].encode();
@@ -920,6 +922,8 @@ fn confirm_after_shortest_window(
 fn a_change_that_only_raises_the_window_is_confirmed_within_the_new_one_up_to_the_default() {
     for (version, window_ms, step_count, expected) in [
         (V3, 60_000, 60, true),
+        (V4, 60_000, 60, true),
+        (V4, 10_000, 13, false),
         (V5, 60_000, 60, true),
         (V3, 10_000, 10, true),
         (V5, 10_000, 10, true),
@@ -985,7 +989,15 @@ fn one_change_adds_at_most_65536_trains_and_65536_dispatchers() {
 #[test]
 fn rotating_a_dispatchers_keys_deletes_its_proposals() {
     for implementation in Implementation::list_all() {
-        for (version, generation) in [(V2, 1), (V3, 0), (V3, 1), (V5, 0), (V5, 1)] {
+        for (version, generation) in [
+            (V2, 1),
+            (V3, 0),
+            (V3, 1),
+            (V4, 0),
+            (V4, 1),
+            (V5, 0),
+            (V5, 1),
+        ] {
             let mut fixture = Fixture::start_with_rules(implementation.clone(), version);
             let change = fixture.prepare_change(LayoutChange::default(), |_| {});
             let removal = Command::BeginRemoval { train: TrainId(0) };

@@ -187,6 +187,8 @@ fn upgrade_withholds_the_blocks_of_a_train_that_has_had_another_session() {
     for (version, session, expected) in [
         (BatchVersion::V3, 1, (GRANTED, 6)),
         (BatchVersion::V3, 2, (WITHHELD, 4)),
+        (BatchVersion::V4, 1, (GRANTED, 6)),
+        (BatchVersion::V4, 2, (WITHHELD, 4)),
         (BatchVersion::V5, 1, (GRANTED, 6)),
         (BatchVersion::V5, 2, (WITHHELD, 4)),
     ] {

@@ -328,7 +328,7 @@ fn first_batch_of_a_version_selects_its_rules_for_all_later_batches() {
 #[test]
 fn command_older_than_the_window_or_without_a_height_is_not_confirmed() {
     let command = Command::BeginRemoval { train: TrainId(0) };
-    for version in [V2, V3, V5] {
+    for version in [V2, V3, V4, V5] {
         for (delay_steps, reference_height) in [(64, 2), (200, 2), (200, u64::MAX)] {
             for delayed_index in [0, 1] {
                 let mut machine = Machine::start_with(version);
@@ -397,7 +397,7 @@ fn delayed_command_does_not_apply_to_a_later_restriction_with_its_identifier() {
         closure: Some(RestrictionId(40)),
         giver: None,
     };
-    for version in [V2, V3, V5] {
+    for version in [V2, V3, V4, V5] {
         for command in [&create_lift(40), &passage] {
             let mut machine = Machine::start_with(version);
             machine.impose_and_lift(40);
@@ -408,8 +408,8 @@ fn delayed_command_does_not_apply_to_a_later_restriction_with_its_identifier() {
             machine.restore_checkpoint();
             let has_fence = version >= V3;
             let refusal = match (version, command) {
-                (V5, Command::Lift { .. }) => FENCED,
-                (V5, _) => CommandReply::Refused(CommandRefusal::UnknownClosure),
+                (V4 | V5, Command::Lift { .. }) => FENCED,
+                (V4 | V5, _) => CommandReply::Refused(CommandRefusal::UnknownClosure),
                 _ => CommandReply::AwaitingConfirmation { expires_at_ms: 0 },
             };
             for reference_height in [sent_height - 1, sent_height, u64::MAX] {
@@ -596,7 +596,7 @@ fn command_from_before_the_upgrade_applies_to_no_object_from_after_it() {
 
 #[test]
 fn lift_of_a_restriction_that_a_recovery_lost_applies_to_no_later_one() {
-    for version in [V3, V5] {
+    for version in [V3, V4, V5] {
         let mut machine = Machine::start_with(version);
         let Deployment {
             cluster,
