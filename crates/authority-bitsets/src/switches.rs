@@ -180,9 +180,17 @@ impl BitsetAuthority {
         let is_trailed = |position: &SwitchPosition| {
             report.detections[usize::from(position.switch_index)] == SwitchDetection::Trailed
         };
+        if self.get_switches(block).command.is_none() {
+            return SwitchReply::Idle;
+        }
+        let judged_ms = self.time_ms.max(header.detection_timestamp_ms);
+        let may_move = self.detect_blocks(&[block], judged_ms).clear != 0
+            && !self.is_awaiting_clear(block)
+            && !self.planes.get_bit(Plane::Withheld, block)
+            && !self.restrictions.has_recovery_stop();
         if self.planes.get_bit(Plane::Closed, block)
             && (was_silent
-                || !self.is_clear_at_batch_time(block)
+                || !may_move
                 || self
                     .get_switches(block)
                     .list_commanded()
@@ -191,14 +199,8 @@ impl BitsetAuthority {
         {
             self.cancel_unheld_movement(block);
         }
-        let Some(command) = self.get_switches(block).command.as_deref() else {
-            return SwitchReply::Idle;
-        };
-        let judged_ms = self.time_ms.max(header.detection_timestamp_ms);
-        let may_move = self.detect_blocks(&[block], judged_ms).clear != 0
-            && !self.is_awaiting_clear(block)
-            && !self.planes.get_bit(Plane::Withheld, block)
-            && !self.restrictions.has_recovery_stop();
+        let command = (self.get_switches(block).command.as_deref())
+            .expect("a cancelled command stays pending");
         let is_executable = (command.positions.iter()).all(|it| may_move && !is_trailed(it));
         if is_executable {
             SwitchReply::Execute(command.clone())

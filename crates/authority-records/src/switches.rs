@@ -338,19 +338,16 @@ pub fn execute_report(
     let is_shown = |position: &SwitchPosition| {
         get_detection(position) == SwitchDetection::Position(position.position_index)
     };
+    let is_free = is_free_for_movement(state, block, header.detection_timestamp_ms.max(time_ms))
+        && !state.restrictions.has_recovery_stop();
     if has_unheld_movement(state, block)
         && state.restrictions.find_closure(block, None).is_some()
-        && (was_silent
-            || !state.sensors.is_clear(block, time_ms)
-            || command.positions.iter().any(is_trailed))
+        && (was_silent || !is_free || command.positions.iter().any(is_trailed))
     {
         state.commit_change(Change::ClearSwitchPositions(block));
         command.positions.clear();
     }
-    if is_free_for_movement(state, block, header.detection_timestamp_ms.max(time_ms))
-        && !state.restrictions.has_recovery_stop()
-        && !command.positions.iter().any(is_trailed)
-    {
+    if is_free && !command.positions.iter().any(is_trailed) {
         SwitchReply::Execute(command)
     } else if command.positions.iter().all(is_shown) {
         command.positions.clear();

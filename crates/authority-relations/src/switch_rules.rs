@@ -60,12 +60,6 @@ impl Database {
         self.switches.delete_contradicted_clamps(block, detections);
         let is_trailed = (self.switches.select_commanded(block).iter())
             .any(|&position| get_detection(detections, position) == Some(SwitchDetection::Trailed));
-        if self.select_closure(block, None).is_some()
-            && self.held_by.get(block).is_none()
-            && (was_silent || is_trailed || !self.is_clear(block))
-        {
-            self.switches.clear_command_positions(block);
-        }
         let Some(command) = self.switches.commands.get(block) else {
             return SwitchReply::Idle;
         };
@@ -79,7 +73,17 @@ impl Database {
             && self.withholdings.get(block).is_none()
             && !(self.stops_all.iter()).any(|id| self.restrictions[id].owner == Recovery::OWNER)
             && !is_trailed;
-        if may_move {
+        if (was_silent || !may_move)
+            && self.select_closure(block, None).is_some()
+            && self.held_by.get(block).is_none()
+        {
+            let serial = command.serial;
+            self.switches.clear_command_positions(block);
+            SwitchReply::Execute(SwitchCommand {
+                serial,
+                positions: Vec::new(),
+            })
+        } else if may_move {
             SwitchReply::Execute(SwitchCommand::clone(command))
         } else if (command.positions.iter()).all(|&position| is_detected(detections, position)) {
             SwitchReply::Execute(SwitchCommand {

@@ -52,10 +52,8 @@ impl Tables {
         let judged_at_ms = header.detection_timestamp_ms.max(self.batch_time_ms);
         let is_trailed = (command.positions.iter())
             .any(|position| get_detection(report, position) == SwitchDetection::Trailed);
-        let may_move_at_once = was_observed
-            && !is_trailed
-            && self.blocks.get_detection(block, self.batch_time_ms) == Detection::Clear;
-        if !may_move_at_once
+        let is_executable = !is_trailed && self.may_move(block, judged_at_ms);
+        if !(was_observed && is_executable)
             && self.restrictions.get_effect(block).closure.is_some()
             && self.trains.get_holder(block).is_none()
         {
@@ -65,7 +63,7 @@ impl Tables {
         let is_in_position = command.positions.iter().all(|position| {
             get_detection(report, position) == SwitchDetection::Position(position.position_index)
         });
-        if !is_trailed && self.may_move(block, judged_at_ms) {
+        if is_executable {
             SwitchReply::Execute(command)
         } else if is_in_position {
             SwitchReply::Execute(SwitchCommand {

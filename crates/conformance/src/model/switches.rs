@@ -181,9 +181,7 @@ impl Model {
             && is_matching
             && self.find_closure(block, None).is_some()
             && self.find_path_holder(block).is_none()
-            && (was_silent
-                || self.get_detection(block, 0) != Detection::Clear
-                || command.positions.iter().any(is_trailed))
+            && (was_silent || !self.is_vacant(header) || command.positions.iter().any(is_trailed))
         {
             command.positions.clear();
         }

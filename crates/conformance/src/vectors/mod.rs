@@ -154,6 +154,7 @@ macro_rules! for_all_vectors {
             second_move_keeps_the_deferred_one
             closure_cancels_a_deferred_move
             move_in_a_closure_is_never_deferred_for_a_repair
+            move_in_a_closure_waits_for_no_lift_or_report
             recall_and_new_grant_command_a_held_switch
             clamp_replaces_the_detection
             control_begins_without_a_movement

@@ -545,3 +545,46 @@ pub fn recall_and_new_grant_command_a_held_switch(subject: Subject) {
         assert!(!is_stopped_before(&mut fixture, 4));
     }
 }
+
+/// Rule 31: a recovery's stop, a missing report since a release and an old report cancel it too.
+pub fn move_in_a_closure_waits_for_no_lift_or_report(subject: Subject) {
+    for (has_recovery, has_release, lead_ms) in
+        [(true, false, 0), (false, true, 0), (false, false, 6_001)]
+    {
+        let mut fixture = start_junction(subject);
+        if has_recovery {
+            fixture.apply_recovery(Recovery {
+                epoch: 1,
+                may_have_lost_answers: true,
+                fence_duration_ms: 0,
+            });
+            for _ in 0..2 {
+                fixture.advance_time(1_000);
+                fixture.report([1], Clear);
+            }
+            report_switch(&mut fixture, Position(0), None);
+        } else if has_release {
+            fixture.expect_grant(0, &[0, 2]);
+            fixture.expect_grant(0, &[0]);
+        }
+        fixture.impose_restriction(1, close_blocks([1]));
+        fixture.confirm_command(&build_switch_move(1));
+        let header = SwitchReportHeader {
+            block: JUNCTION,
+            timestamp_ms: fixture.time_ms,
+            detection_timestamp_ms: fixture.time_ms + lead_ms,
+        };
+        let report = SwitchReport {
+            detections: vec![Position(0)],
+            executed_serial: None,
+        };
+        let reply = fixture.send_switch_report(&header, &report);
+        assert!(
+            matches!(&reply, SwitchReply::Execute(command) if command.positions.is_empty()),
+            "reply={reply:?}"
+        );
+        fixture.advance_time(1);
+        fixture.report([1], Clear);
+        expect_command(&mut fixture, Position(0), &[]);
+    }
+}
