@@ -24,7 +24,7 @@ from .tickets import Ticket
 BLOCK_REFUSALS = {"BlockHeld": "Held", "BlockClosed": "Closed", "BlockNotOccupied": "NotOccupied"}
 PATH_END = ("Accepted", ("PathEnd",))
 TRAILER_FLAG = 1
-CONTINUATION_FLAG = 1
+CONTINUATION_PREFIX = 0xC047
 RECALL = ("Held", 2**32 - 1)
 # The obstacles that the ends of a `Claim` or `Wait` can name.
 OBSTACLES_BY_END = {"Due": ("Held", "Occupied", "Unknown", "AwaitingClear"), "Queued": ("Held",)}
@@ -93,8 +93,9 @@ class TrainChecker:
         """A request of a new session implies an open whose answer was lost."""
         if operation.kind == Kind.OPEN:
             if operation.decision is not None:
-                is_current = divmod(operation.reference_height, 2**32) >= self.session
-                self.may_be_continued = operation.value == CONTINUATION_FLAG and is_current
+                prefix, name = divmod(operation.reference_height, 2**48)
+                is_current = divmod(name, 2**32) >= self.session
+                self.may_be_continued = prefix == CONTINUATION_PREFIX and is_current
                 self.session = (operation.generation, operation.session + 1)
         elif self.session != (operation.generation, operation.session):
             self.session = (operation.generation, operation.session)

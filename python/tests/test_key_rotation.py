@@ -8,7 +8,6 @@ from test_rules import PATH, encode_reply
 from test_seals import MockCluster
 
 from vumara.borsh import decode_value
-from vumara.device import CONTINUATION_FLAG
 from vumara.movement import Described, Move, Register, Request
 from vumara.wire import SessionOutcome
 
@@ -29,10 +28,11 @@ def test_rotation_continues_only_the_session_of_this_process(
     train, generation, stated_session, expected
 ):
     train.replace_keys(dataclasses.replace(train.keys, generation=generation))
-    assert train.pending.input.value == 0
     certify_input(train, outcome=SessionOutcome.SESSION_MISMATCH, session=stated_session)
     sent = train.pending.input
-    assert (sent.value == CONTINUATION_FLAG, sent.reference_height == 1) == (expected, expected)
+    # Replicas of 0.4.0 close the connection after any other value.
+    assert sent.value == 0
+    assert (sent.reference_height == 0xC047_0000_0000_0001) == expected
 
 
 @pytest.mark.parametrize(

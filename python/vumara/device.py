@@ -18,8 +18,8 @@ PROBE_INTERVAL_MS = 5_000
 PROBE_SESSION = 0xFFFF_FFFF
 EARLIEST_SESSION = (0, 1)
 """The key generation and the number of the session that no other can precede."""
-CONTINUATION_FLAG = 1
-"""The `value` of a train's open whose `reference_height` names the session that it continues."""
+CONTINUATION_PREFIX = 0xC047
+"""The top 16 bits of the nonce with which a train's open names the session that it continues."""
 DELAYED_OPEN_MARGIN = 1
 """A delayed open of an earlier process raises the number of the session by at most this."""
 MAX_SUPERSEDED_COUNT = 8
@@ -448,12 +448,11 @@ class Device(ABC):
 
     def _create_open(self, session: int) -> PendingInput:
         device, generation, own = self.keys.device, self.keys.generation, self._own_session
-        value, reference_height = 0, secrets.randbits(64)
+        nonce = secrets.randbits(64)
         may_continue = self._CAN_CONTINUE_SESSION and not self._is_taken_over
         if may_continue and session != PROBE_SESSION and own and own[0] < generation:
-            value, reference_height = CONTINUATION_FLAG, own[0] << 32 | own[1]
-        fields = (value, session, 0, reference_height, self._layout_tag)
-        sent = Input(device, generation, InputKind.OPEN, *fields)
+            nonce = CONTINUATION_PREFIX << 48 | own[0] << 32 | own[1]
+        sent = Input(device, generation, InputKind.OPEN, 0, session, 0, nonce, self._layout_tag)
         return self._create_pending(sent, self._clock())
 
     def _create_pending(self, sent: Input, now_ms: int) -> PendingInput:

@@ -8,8 +8,8 @@ use smallvec::SmallVec;
 use vumara_authority::Parameters;
 use vumara_protocol::frame::SessionHint;
 use vumara_protocol::{
-    DeviceKeys, Input, InputHeader, InputKind, MATCH_QUORUM, OPEN_CONTINUATION_FLAG, Outcome,
-    ReplicaId, ReplicaMask, encode_continued_session,
+    DeviceKeys, Input, InputHeader, InputKind, MATCH_QUORUM, Outcome, ReplicaId, ReplicaMask,
+    encode_continued_session,
 };
 
 use crate::connections::{Connections, SessionKeys};
@@ -269,16 +269,13 @@ impl<T: Tally> Session<T> {
         (self.status, self.hints) = (SessionStatus::Opening, None);
         // A cluster that has lost a session may use its heights again.
         (self.probes, self.notifications) = (Vec::new(), None);
-        let (value, reference_height) = match self.find_continued_session() {
-            Some((generation, number)) => (
-                OPEN_CONTINUATION_FLAG,
-                encode_continued_session(generation, number),
-            ),
-            None => (0, outbox.nonces.next_u64()),
+        let nonce = match self.find_continued_session() {
+            Some((generation, number)) => encode_continued_session(generation, number),
+            None => outbox.nonces.next_u64(),
         };
         let header = InputHeader {
             sequence: 0,
-            ..self.create_header(InputKind::Open, value, reference_height)
+            ..self.create_header(InputKind::Open, 0, nonce)
         };
         let input = Input::new(header, outbox.layout.get_tag(self.handle));
         self.transmit_input(now, input, Ticket::OPEN, outbox);

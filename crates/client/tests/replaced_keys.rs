@@ -5,9 +5,7 @@ mod support;
 use support::*;
 use vumara_authority::{Command, Encoding, Request, RestrictionId, SegmentId};
 use vumara_client::{DeviceHandle, GroupId, SessionStatus};
-use vumara_protocol::{
-    Answer, InputKind, OPEN_CONTINUATION_FLAG, Outcome, encode_continued_session,
-};
+use vumara_protocol::{Answer, InputKind, Outcome, encode_continued_session};
 
 /// The command may have executed, and the next session would execute it again.
 #[test]
@@ -66,10 +64,10 @@ fn rotation_continues_only_the_session_of_this_process() {
         let handle = DeviceHandle::Train(mock.add_train(0));
         let keys = derive_keys(ROSTER.sensor_count, generation);
         mock.client.replace_keys(mock.now, handle, keys).unwrap();
-        assert_eq!(mock.get_last_input().header.value, 0);
         mock.state_session(stated_session);
         let header = mock.get_last_input().header;
-        assert_eq!(header.value == OPEN_CONTINUATION_FLAG, expected);
+        // Replicas of 0.4.0 close the connection after any other value.
+        assert_eq!(header.value, 0);
         assert_eq!(
             header.reference_height == encode_continued_session(0, 1),
             expected

@@ -24,12 +24,17 @@ pub const REPORT_CHANGED_FLAG: u8 = 0b100;
 
 /// The `value` of a request whose reply may have the trailer of unconfirmed blocks.
 pub const REQUEST_TRAILER_FLAG: u8 = 1;
-/// The `value` of a train's open whose `reference_height` names the session that its process has.
-pub const OPEN_CONTINUATION_FLAG: u8 = 1;
+/// The top 16 bits of a nonce that names a session. They keep a counter from naming one.
+const CONTINUATION_PREFIX: u64 = 0xc047;
 
-/// Returns the `reference_height` of an open that continues `session` of `generation`.
+/// Returns the nonce of a train's open that continues `session` of `generation`.
 pub fn encode_continued_session(generation: u16, session: u32) -> u64 {
-    u64::from(generation) << 32 | u64::from(session)
+    CONTINUATION_PREFIX << 48 | u64::from(generation) << 32 | u64::from(session)
+}
+
+/// Returns whether `nonce` is a result of [`encode_continued_session`].
+pub fn is_continuation_nonce(nonce: u64) -> bool {
+    nonce >> 48 == CONTINUATION_PREFIX
 }
 
 /// Returns the tag of the layout with `layout_digest`.
@@ -326,7 +331,6 @@ impl InputRef<'_> {
             (InputKind::Report, DeviceClass::Sensor(_))
             | (InputKind::Command, DeviceClass::Dispatcher(_)) => value < 8,
             (InputKind::Request, DeviceClass::Train(_)) => value <= REQUEST_TRAILER_FLAG,
-            (InputKind::Open, DeviceClass::Train(_)) => value <= OPEN_CONTINUATION_FLAG,
             (InputKind::Open, _) | (InputKind::Request, DeviceClass::Dispatcher(_)) => value == 0,
             _ => return Err(InputError::WrongKind(device, kind)),
         };

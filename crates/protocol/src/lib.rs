@@ -45,9 +45,9 @@ pub use ids::{
 pub use inheritance::{Ancestor, Inheritance};
 pub use input::{
     HeaderWords, INPUT_HEADER_BYTES, Input, InputError, InputHeader, InputKind, InputRef,
-    InputVersion, LayoutTag, MAX_COMMAND_BYTES, MAX_REQUEST_BYTES, OPEN_CONTINUATION_FLAG,
-    REPORT_CHANGED_FLAG, REPORT_CLEAR_AFTER_OCCUPIED, REPORT_STATE_MASK, REQUEST_TRAILER_FLAG,
-    encode_continued_session, get_layout_tag,
+    InputVersion, LayoutTag, MAX_COMMAND_BYTES, MAX_REQUEST_BYTES, REPORT_CHANGED_FLAG,
+    REPORT_CLEAR_AFTER_OCCUPIED, REPORT_STATE_MASK, REQUEST_TRAILER_FLAG, encode_continued_session,
+    get_layout_tag, is_continuation_nonce,
 };
 pub use input_list::{InputList, InputRecord, InputRecords};
 pub use mac::{

@@ -203,9 +203,6 @@ impl<'a> BatchRun<'a> {
                     }
                     reports.push(report);
                 }
-                // Version 4 ignores an open that continues a session.
-                (_, InputKind::Open)
-                    if self.admission.version == RulesVersion::V4 && input.header.value != 0 => {}
                 (_, InputKind::Open) => self.execute_open(input_index, input, class)?,
                 (DeviceClass::Train(train), _) => {
                     requests.push((TrainId(train), input_index, input))
@@ -288,7 +285,8 @@ impl<'a> BatchRun<'a> {
         if let (Outcome::SessionOpened, DeviceClass::Train(index)) = (verdict.outcome, class) {
             let train = TrainId(index);
             let reply;
-            if stored.is_continued_by(&input.header) {
+            // To version 4, the name of a session is an ordinary nonce.
+            if self.admission.version != RulesVersion::V4 && stored.is_continued_by(&input.header) {
                 reply = self.authority.continue_session(train);
                 (self.recorder).call_monitor(|it| it.check_continuation(train, &reply))?;
             } else {

@@ -2,8 +2,7 @@
 
 use vumara_protocol::frame::SessionHint;
 use vumara_protocol::{
-    BatchId, DeviceId, InputHeader, InputKind, OPEN_CONTINUATION_FLAG, Outcome,
-    encode_continued_session,
+    BatchId, DeviceId, InputHeader, InputKind, Outcome, encode_continued_session,
 };
 
 /// A device that reaches this key generation is disabled, because it could not be revoked again.
@@ -58,7 +57,7 @@ impl Session {
     /// Returns whether the open `input` comes from the process that has this session.
     pub(crate) fn is_continued_by(&self, input: &InputHeader) -> bool {
         let name = encode_continued_session(self.last_input.generation, self.number());
-        self.is_open() && (input.value, input.reference_height) == (OPEN_CONTINUATION_FLAG, name)
+        self.is_open() && input.reference_height == name
     }
 
     #[inline]

@@ -9,9 +9,7 @@ use vumara_authority::{
 };
 use vumara_change::{ChangeRefusal, ClusterCommand, ClusterReply, TrackState};
 use vumara_layout::{BlockDefinition, LayoutChange};
-use vumara_protocol::{
-    BatchVersion, DeviceClass, Input, InputKind, OPEN_CONTINUATION_FLAG, encode_continued_session,
-};
+use vumara_protocol::{BatchVersion, DeviceClass, Input, InputKind, encode_continued_session};
 
 /// The default `removal_wait_ms`, and the 2 s by which logical time can outrun real time.
 const WITHHELD_STEP_COUNT: u32 = 122;
@@ -75,17 +73,15 @@ fn released_block_is_granted_only_after_the_earlier_process_has_had_time_to_brak
 
 #[test]
 fn only_an_open_that_continues_the_current_session_withholds_nothing() {
-    for (value, generation, session, expected) in [
-        (OPEN_CONTINUATION_FLAG, 0, 1, (GRANTED, 6)),
-        (OPEN_CONTINUATION_FLAG, 0, 0, (WITHHELD, 4)),
-        (OPEN_CONTINUATION_FLAG, 1, 1, (WITHHELD, 4)),
-        (0, 0, 1, (WITHHELD, 4)),
+    for (nonce, expected) in [
+        (encode_continued_session(0, 1), (GRANTED, 6)),
+        (encode_continued_session(0, 0), (WITHHELD, 4)),
+        (encode_continued_session(1, 1), (WITHHELD, 4)),
+        (1, (WITHHELD, 4)),
     ] {
         let mut fixture = Fixture::start(get_tables());
-        let open = create_open(TRAINS[1], 0, encode_continued_session(generation, session));
-        fixture.execute_input::<TrainReply>(edit_header(&open, |it| {
-            (it.generation, it.value) = (1, value)
-        }));
+        let open = create_open(TRAINS[1], 0, nonce);
+        fixture.execute_input::<TrainReply>(edit_header(&open, |it| it.generation = 1));
         let deregistration = edit_header(&create_move(TRAINS[1], 0, &[]), |it| it.generation = 1);
         execute_dated(&mut fixture, &deregistration, 1);
         assert_eq!(request_clear_track(&mut fixture), expected);

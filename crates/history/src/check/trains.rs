@@ -13,7 +13,7 @@ use std::ops::RangeInclusive;
 use vumara_authority::{
     BlockId, Encoding, MAX_PATH_LENGTH, Outcome, Request, SegmentId, TrainId, TrainReply,
 };
-use vumara_protocol::{InputKind, OPEN_CONTINUATION_FLAG, REQUEST_TRAILER_FLAG};
+use vumara_protocol::{InputKind, REQUEST_TRAILER_FLAG, is_continuation_nonce};
 
 /// With more candidate paths than this, a train's path is unknown until its next answer.
 const MAX_CANDIDATE_COUNT: usize = 1024;
@@ -108,7 +108,7 @@ impl Train {
                 window,
                 subject,
                 session: (header.generation, session),
-                continued_session: (is_open && header.value == OPEN_CONTINUATION_FLAG)
+                continued_session: (is_open && is_continuation_nonce(header.reference_height))
                     .then_some(header.reference_height),
                 reference_height: if is_open {
                     u64::MAX

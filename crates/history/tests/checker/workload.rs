@@ -11,8 +11,7 @@ use vumara_authority::{
 };
 use vumara_layout::{BlockLabels, Border, LayoutChange, LinkDetails};
 use vumara_protocol::{
-    DeviceClass, DeviceId, Input, InputHeader, InputKind, OPEN_CONTINUATION_FLAG,
-    encode_continued_session,
+    DeviceClass, DeviceId, Input, InputHeader, InputKind, encode_continued_session,
 };
 
 const TRAIN_COUNT: u32 = 4;
@@ -445,7 +444,6 @@ impl Workload {
                 if matches!(roster.classify_device(device), Some(DeviceClass::Train(_)))
                     && self.random.random_bool(0.3)
                 {
-                    header.value = OPEN_CONTINUATION_FLAG;
                     let continued = session.saturating_sub(self.random.random_bool(0.3).into());
                     header.reference_height = encode_continued_session(generation, continued);
                 }

@@ -14,8 +14,8 @@ use vumara_change::{ClusterCommand, ClusterReply, StoredClusterCommand, is_clust
 use vumara_config::ClusterConfig;
 use vumara_layout::{Succession, list_successors};
 use vumara_protocol::{
-    Answer, BatchId, DeviceClass, DeviceRoster, Digest, Input, InputKind, OPEN_CONTINUATION_FLAG,
-    REPORT_STATE_MASK,
+    Answer, BatchId, DeviceClass, DeviceRoster, Digest, Input, InputKind, REPORT_STATE_MASK,
+    is_continuation_nonce,
 };
 
 use super::switches::{SwitchChange, SwitchTracker};
@@ -377,7 +377,7 @@ impl<'a> EventDecoder<'a> {
                     EventDetail::Session {
                         train,
                         session,
-                        is_continuation: input.header.value == OPEN_CONTINUATION_FLAG,
+                        is_continuation: is_continuation_nonce(input.header.reference_height),
                         reply,
                     }
                 } else {
