@@ -14,6 +14,7 @@ from dashboard_support import (
     open_address,
     register_trains,
     run_observer,
+    run_process,
     search_for,
     split_east,
     wait_until,
@@ -115,3 +116,13 @@ def test_keeps_waiting_times_if_the_layout_changes_while_the_observer_is_down(
         expect(page.locator("#restrictions li")).to_contain_text("Closure of East A +1#7")
         # The restarted observer samples its log, so the time is a little late.
         assert fetch_since_ms() - expected_since_ms < 6000
+
+
+@with_long_lifetimes
+def test_the_feed_names_no_retired_block(cluster, observer):
+    split_east(cluster)
+    wait_until(lambda: any(cluster.directory.glob("audit/*.audit")))
+    with run_process(cluster.directory, "audit", "export", "--follow", "--cluster=.") as feed:
+        lines = map(json.loads, feed.stdout)
+        closure = next(it for it in lines if it["kind"] == "imposed" and "East A" in it["blocks"])
+    assert closure["blocks"] == ["East A", "East B"]

@@ -188,3 +188,9 @@ def test_a_train_has_the_names_of_all_areas_and_lists_a_kept_block_apart(west, e
     wait_until(is_found)
     expect(selection).to_contain_text("“New / Old”")
     expect(selection).to_contain_text("its rear: E0, E1Also holds, apart from that path: W0")
+
+
+def test_a_permitted_train_that_does_not_advance_may_stand_before_an_obstacle(west, page):
+    west.set_report([create_train(0, [0, 2, 4])], block_flags="050504", time_ms=81_000)
+    expect(page.locator("#selection")).to_contain_text("It has not advanced for 80 s")
+    expect(page.locator("#selection")).to_contain_text("Position: unknown, perhaps W1")

@@ -8,6 +8,7 @@ from dashboard_support import (
     register_trains,
     report_states,
     search_for,
+    wait_until,
     with_long_lifetimes,
 )
 from local_cluster import TIMEOUT_S, build_programs
@@ -80,3 +81,20 @@ def test_a_fenced_block_is_an_alarm_only_until_its_sensor_reports(cluster, reque
     expect(alarms).not_to_contain_text("West")
     search_for(page, "West")
     expect(page.locator("#selection")).to_contain_text("Sensor: fenced")
+
+
+def test_a_fence_hides_no_disturbed_or_silent_sensor(cluster, request):
+    recover_cluster(cluster)
+    alarms = request.getfixturevalue("page").locator("#alarms")
+    cluster.config = load_cluster(cluster.directory)
+    with cluster.connect_client() as client:
+        sensors = [client.add_sensor(0)]
+
+        def is_shown(state, expected):
+            report_states(client, sensors, {0: state})
+            return expected in alarms.text_content()
+
+        wait_until(lambda: is_shown(SensorState.DISTURBED, "WestSensor disturbed"))
+        wait_until(lambda: is_shown(SensorState.CLEAR, "fenced after a recovery: 1."))
+    # The fence lasts for 2 h.
+    expect(alarms).to_contain_text("WestSensor silent")

@@ -2,7 +2,7 @@
 //!
 //! An occupancy in a train's path, beyond a clear block ahead of it, is an alarm unless the train
 //! has a passage there. That is checked in every batch, and stays listed for 30 s after it ends. A
-//! disturbed sensor raises no alarm while its block is fenced.
+//! fenced block raises no alarm while its sensor reports `Clear`.
 //!
 //! Trains run on during an outage, and their sensors' reports then arrive in any order. So an
 //! occupancy in the first 5 s after one is an alarm only if the train is still behind it afterwards.
@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use vumara_authority::{BlockId, BlockRecord, Fence, SegmentId, TrainId};
+use vumara_authority::{BlockId, BlockRecord, Fence, SegmentId, Snapshot, TrainId};
 
 use super::{Frame, OccupancyTracker};
 use crate::dashboard::STALE_AGE_MS;
@@ -32,6 +32,36 @@ pub(super) struct Occupancies {
     deferred_at_ms: BTreeMap<(TrainId, BlockId), u64>,
     /// When an occupancy ended on a segment that its train still holds.
     pub vacated_at_ms: BTreeMap<(TrainId, SegmentId), u64>,
+}
+
+/// A sensor's last report, which the state does not keep under a fence.
+#[derive(Clone, Copy)]
+pub(super) struct FencedReport {
+    /// The logical time of the first frame after it, or of the first frame with a fence.
+    seen_at_ms: u64,
+    is_disturbed: bool,
+}
+
+impl FencedReport {
+    pub fn collect(
+        snapshot: &Snapshot,
+        previous: Option<&Frame>,
+        tracker: &OccupancyTracker,
+    ) -> Vec<Self> {
+        if snapshot.fences.is_empty() {
+            return Vec::new();
+        }
+        let create_report = |is_disturbed| Self {
+            seen_at_ms: snapshot.batch_time_ms,
+            is_disturbed,
+        };
+        let mut reports = previous.map_or_else(Vec::new, |it| it.fenced_reports.clone());
+        reports.resize(snapshot.blocks.len(), create_report(false));
+        for (block, &is_disturbed) in &tracker.disturbances {
+            reports[block.index()] = create_report(is_disturbed);
+        }
+        reports
+    }
 }
 
 /// In descending order of urgency.
@@ -144,11 +174,13 @@ impl Frame {
     }
 
     /// Whether only a recovery's fence is known to keep `block` from being clear (rule 28). That is no
-    /// alarm, unless the sensor has not reported in this epoch, or since the fence could end.
+    /// alarm, unless the sensor is disturbed, or has not reported lately or in this epoch.
     pub(super) fn is_fenced(&self, block: BlockId) -> bool {
         let min_end_ms = (self.snapshot.batch_time_ms).saturating_sub(self.report_max_age_ms);
         self.snapshot.blocks[block.index()] == BlockRecord::Disturbed
             && (self.find_fence(block)).is_some_and(|it| it.ends_at_ms >= Some(min_end_ms))
+            && (self.fenced_reports.get(block.index()))
+                .is_some_and(|it| it.seen_at_ms >= min_end_ms && !it.is_disturbed)
     }
 
     pub(super) fn find_alarm(&self, block: BlockId) -> Option<Alarm> {
@@ -164,7 +196,12 @@ impl Frame {
             }
             BlockRecord::Silent => Some(Alarm::Silent),
             BlockRecord::Disturbed if self.is_fenced(block) => None,
-            BlockRecord::Disturbed if self.find_fence(block).is_some() => Some(Alarm::Silent),
+            BlockRecord::Disturbed
+                if self.find_fence(block).is_some()
+                    && !self.fenced_reports[block.index()].is_disturbed =>
+            {
+                Some(Alarm::Silent)
+            }
             BlockRecord::Disturbed => Some(Alarm::Disturbed),
             BlockRecord::Occupied
                 if self.holders[block.0 as usize].is_none() && !is_just_released() =>

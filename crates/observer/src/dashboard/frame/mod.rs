@@ -28,7 +28,7 @@ use super::trains::{
     find_front,
 };
 pub use alarms::ALARM_RETENTION_MS;
-use alarms::Occupancies;
+use alarms::{FencedReport, Occupancies};
 pub use occupancies::OccupancyTracker;
 use switches::PendingCommands;
 pub use switches::SwitchCounts;
@@ -81,6 +81,8 @@ pub struct Frame {
     holders: Vec<Option<Holder>>,
     queues: Queues,
     occupancies: Occupancies,
+    /// By block, or empty without fences.
+    fenced_reports: Vec<FencedReport>,
     trains: Vec<TrainView>,
     graph: TrainGraph,
 }
@@ -127,6 +129,7 @@ impl Frame {
             ),
             queues: Queues::new(&layout, &snapshot.tickets),
             occupancies: Occupancies::default(),
+            fenced_reports: FencedReport::collect(&snapshot, previous, &tracker),
             layout,
             snapshot,
             clock_samples,

@@ -19,6 +19,8 @@ pub struct OccupancyTracker {
     last_holders: HashMap<BlockId, TrainId>,
     /// The last batch time at which each block was occupied ahead of each train.
     pub(super) occupied_at_ms: BTreeMap<(TrainId, BlockId), u64>,
+    /// Whether each sensor's last report was `Disturbed`, if the frame has fences.
+    pub(super) disturbances: HashMap<BlockId, bool>,
     /// The blocks whose occupancy has ended, each with its holder at that time.
     pub(super) vacated_blocks: BTreeSet<(TrainId, BlockId)>,
 }
@@ -42,6 +44,9 @@ impl OccupancyTracker {
                 let (block, state) = (BlockId(index), input.header.value & REPORT_STATE_MASK);
                 let detection = [Clear, Occupied, Unknown, Occupied][usize::from(state)];
                 cleared_blocks.extend((state == REPORT_CLEAR_AFTER_OCCUPIED).then_some(block));
+                if !frame.snapshot.fences.is_empty() {
+                    self.disturbances.insert(block, detection == Unknown);
+                }
                 let previous = self.get_detection(frame, block);
                 if detection != previous {
                     self.detections.insert(block, detection);
