@@ -11,3 +11,5 @@
 **Test.** `recovery/src/tests/owners.rs`, which shows the privileges only when root runs it.
 
 **Cost.** The replica's user must be able to reach its directory by the absolute path, as its service does.
+
+A second model tester found that the first version took "Permission denied" for damage, and so left out the intact logs of a replica that ran as root in another user's directory. `collect` now fails there.

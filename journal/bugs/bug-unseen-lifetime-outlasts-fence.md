@@ -10,4 +10,8 @@
 
 **Test.** `a_raise_that_no_input_shows_is_in_the_key_records` and `a_longer_fence_is_prepared_only_with_the_provisioning_file`.
 
-**Cost.** Such a change must be prepared on the offline machine. Replicas do not enforce that, so a change that 0.4.0 prepares is not recorded.
+**Cost.** Such a change must be prepared on the offline machine. `change confirm` enforces that, but replicas do not, so two consoles of 0.4.0 can still apply a raise without a record.
+
+**A second model tester broke the first version in three ways.** A raise could be prepared for the old epoch after the recovery had chosen its fence. A file that 0.4.0 had prepared was confirmed
+without a record. And a mistyped change that nobody confirmed lengthened every later fence. Now the record has each built epoch, the prepared file states that it is recorded, and the record of a change ends
+once another has its number. The same tests cover these. An abandoned recovery prevents raises until the next one.

@@ -202,7 +202,7 @@ fn a_failed_issue_records_no_revocation() {
 
 #[test]
 fn a_longer_fence_is_prepared_only_with_the_provisioning_file() {
-    let cluster = LocalCluster::create();
+    let cluster = LocalCluster::start();
     let root = &cluster.directory.0;
     fs::rename(root.join("provisioning.key"), root.join("offline.key")).unwrap();
     fs::write(root.join("limits.toml"), "removal_wait_ms = 200000").unwrap();
@@ -218,7 +218,32 @@ fn a_longer_fence_is_prepared_only_with_the_provisioning_file() {
             .success()
     );
     let keys = ProvisioningKeys::load(&root.join("offline.key"), cluster.config.cluster_id);
-    assert_eq!(keys.unwrap().recovery.fence_duration_ms, 210_000);
+    assert_eq!(
+        keys.unwrap().recovery.prepared_fences,
+        [(1, 210_000)].into()
+    );
+
+    // An earlier release writes the same change without a record.
+    let change = vumara_config::read_change_file(&root.join("limits.change")).unwrap();
+    vumara_config::write_change_file(&root.join("old.change"), &change, false).unwrap();
+    let confirm_change = |name| {
+        run_vumara(
+            root,
+            [
+                "change",
+                "confirm",
+                name,
+                "--cluster=.",
+                "--dispatcher=0",
+                "--timeout-s=60",
+            ],
+        )
+    };
+    assert_refused(
+        &confirm_change("old.change"),
+        &["no provisioning file records"],
+    );
+    assert_eq!(confirm_change("limits.change").status.code(), Some(4));
 }
 
 #[test]

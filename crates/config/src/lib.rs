@@ -32,7 +32,7 @@ pub use network::{
     read_partition, write_crossing_routes, write_partition,
 };
 pub use observer::{ObserverKeys, derive_observer_key};
-pub use prepare::{read_change_file, write_change_file};
+pub use prepare::{read_change_file, read_recorded_change_file, write_change_file};
 pub use provisioning::{OBSERVER_DEVICE, ProvisioningKeys, RecoveryRecord};
 pub use provisioning_file::ProvisioningFile;
 pub use recovery_key::RecoveryKey;

@@ -17,24 +17,42 @@ use crate::{ClusterConfig, ConfigError, Visibility, create_file};
 
 /// The magic and the format version. The encoded [`Change`] follows.
 const PREAMBLE: &[u8] = b"VUMARAPC\x02\0\0\0";
+/// That of a change which raises the fence of a recovery, and which the provisioning file records.
+const RECORDED_PREAMBLE: &[u8] = b"VUMARAPC\x03\0\0\0";
 
 /// Creates the file of a prepared change. Refuses to overwrite one.
-pub fn write_change_file(path: &Path, change: &Change) -> Result<(), ConfigError> {
+pub fn write_change_file(
+    path: &Path,
+    change: &Change,
+    has_fence_record: bool,
+) -> Result<(), ConfigError> {
+    let preamble = if has_fence_record {
+        RECORDED_PREAMBLE
+    } else {
+        PREAMBLE
+    };
     create_file(path, Visibility::Public, |writer| {
-        writer.write_all(&[PREAMBLE, &change.encode()].concat())
+        writer.write_all(&[preamble, &change.encode()].concat())
     })
 }
 
 /// Reads the file of a prepared change.
 pub fn read_change_file(path: &Path) -> Result<Change, ConfigError> {
+    Ok(read_recorded_change_file(path)?.0)
+}
+
+/// Like [`read_change_file`], with the `has_fence_record` of [`write_change_file`].
+pub fn read_recorded_change_file(path: &Path) -> Result<(Change, bool), ConfigError> {
     let bytes = fs::read(path).map_err(|error| ConfigError::new(path, error))?;
-    let body = (bytes.strip_prefix(PREAMBLE)).ok_or_else(|| {
+    let recorded_body = bytes.strip_prefix(RECORDED_PREAMBLE);
+    let body = (recorded_body.or(bytes.strip_prefix(PREAMBLE))).ok_or_else(|| {
         ConfigError::new(
             path,
             "expected the output of `vumara change prepare` of this version",
         )
     })?;
-    Change::decode(body).map_err(|error| ConfigError::new(path, error))
+    let change = Change::decode(body).map_err(|error| ConfigError::new(path, error))?;
+    Ok((change, recorded_body.is_some()))
 }
 
 impl ClusterConfig {

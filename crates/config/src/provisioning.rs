@@ -6,7 +6,7 @@
 //! installed. A secret follows from its public key, so an older copy of the file derives the latter too.
 //! It takes all other records from [`KeyRecords`], which hold no secret and stay with the cluster file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -88,14 +88,18 @@ struct KeyRecords {
     recovery: RecoveryRecord,
 }
 
-/// What a recovery must know even if no replica's disk shows it. Neither field ever decreases.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// What a recovery must know even if no replica's disk shows it. No field ever decreases.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RecoveryRecord {
-    /// The highest epoch that 2 recovery keys have signed in a run of `vumara recover`.
+    /// The highest epoch that `vumara recover` has built, except in a rehearsal.
+    pub built_epoch: u32,
+    /// The highest one that 2 recovery keys have signed in the same run.
     pub signed_epoch: u32,
-    /// The longest fence that a prepared change or a recovery has needed.
+    /// The longest fence of those epochs, if it exceeds that of the cluster file's parameters.
     pub fence_duration_ms: u64,
+    /// The configuration number and the fence duration of each prepared change that raises the latter.
+    pub prepared_fences: BTreeSet<(u32, u64)>,
 }
 
 impl RecoveryRecord {
@@ -104,9 +108,23 @@ impl RecoveryRecord {
     }
 
     /// Raises each field to that of `other`.
-    pub fn merge_record(&mut self, other: Self) {
+    pub fn merge_record(&mut self, other: &Self) {
+        self.built_epoch = self.built_epoch.max(other.built_epoch);
         self.signed_epoch = self.signed_epoch.max(other.signed_epoch);
         self.fence_duration_ms = self.fence_duration_ms.max(other.fence_duration_ms);
+        self.prepared_fences.extend(&other.prepared_fences);
+    }
+
+    /// Returns the fence that covers the recorded epochs, and the changes after `known_number`. An earlier
+    /// change is either in the known chain, or can never apply.
+    pub fn compute_fence_duration_ms(&self, known_number: u32) -> u64 {
+        (self
+            .prepared_fences
+            .iter()
+            .filter(|(number, _)| *number > known_number))
+        .fold(self.fence_duration_ms, |longest_ms, (_, it)| {
+            longest_ms.max(*it)
+        })
     }
 }
 
@@ -133,9 +151,11 @@ impl KeyRecords {
             }
         }
         if !self.recovery.is_empty() {
+            let record = &self.recovery;
+            let epochs = (record.built_epoch, record.signed_epoch);
+            let fields = (epochs, record.fence_duration_ms, &record.prepared_fences);
+            borsh::to_writer(&mut message, &fields).expect("writing to a Vec cannot fail");
             // The odd length distinguishes this from a range.
-            message.extend(self.recovery.signed_epoch.to_le_bytes());
-            message.extend(self.recovery.fence_duration_ms.to_le_bytes());
             message.push(0);
         }
         KEY_RECORDS_DOMAIN.hash_bytes(&message)
@@ -218,7 +238,7 @@ impl ProvisioningKeys {
             renewals: (self.renewals.iter().map(|it| (it.replica, it.public_key))).collect(),
             issued_ranges: self.issued_ranges.clone(),
             issued_generations: self.issued_generations.clone(),
-            recovery: self.recovery,
+            recovery: self.recovery.clone(),
         };
         records.check_value = records.compute_check_value(wrapping_secret);
         replace_toml(path, Visibility::Public, &records)
@@ -245,7 +265,7 @@ impl ProvisioningKeys {
                 (self.renewals).push(Renewal::derive(&secret, replica, public_key));
             }
         }
-        self.recovery.merge_record(records.recovery);
+        self.recovery.merge_record(&records.recovery);
         for (device, range) in records.issued_generations.iter_ranges() {
             self.issued_generations.raise_range(device, range);
         }

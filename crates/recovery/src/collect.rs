@@ -114,6 +114,11 @@ pub fn collect_evidence(config_path: &Path, output_directory: &Path) -> Result<C
         // A failed read is damage, which a recovery tolerates. A failed write would lose evidence.
         match owner.run_unprivileged(|| Ok(fs::read(&path)))? {
             Ok(bytes) => write_file(&move_path(&path, &staging), &bytes[..])?,
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => bail!(
+                "cannot read {}: {error}. Give the replica's files to the owner of its directory, or delete \
+                 this one if it is a symbolic link, and repeat this command",
+                path.display()
+            ),
             Err(error) => errors.push(format!("cannot read {}: {error}", path.display())),
         }
     }

@@ -37,7 +37,7 @@ use vumara_protocol::{BatchId, MATCH_QUORUM, MAX_FAULTY_COUNT, RECOVERY_QUORUM, 
 
 pub use self::audit_log::AuditTail;
 pub use self::collect::{CollectionReport, collect_evidence};
-pub use self::fence_record::record_fence_duration;
+pub use self::fence_record::{find_raised_fence_ms, record_fence_duration};
 pub use self::generations::{DeviceName, RaisedGeneration, Revocation};
 pub use self::genesis::{OnSightStop, Stops};
 pub use self::install::{
@@ -168,7 +168,8 @@ pub fn recover_cluster(
         .or_else(|| Some(ProvisioningFile::get_default_path(old_cluster)).filter(|it| it.exists()))
         .map(|path| ProvisioningFile::open(old_cluster, &path))
         .transpose()?;
-    let record = (provisioning.as_ref()).map_or_else(Default::default, |it| it.keys.recovery);
+    let record =
+        (provisioning.as_ref()).map_or_else(Default::default, |it| it.keys.recovery.clone());
     let signed_epoch = (signers.iter().filter_map(RecoveryKey::signed_epoch))
         .chain(log.as_ref().map(|log| log.state().epoch))
         .fold(old_cluster.epoch.max(record.signed_epoch), u32::max);
@@ -263,11 +264,17 @@ pub fn recover_cluster(
         image: &image,
     };
     let old_chain = std::cmp::max_by_key(&inputs.links, state.chain(), |chain| chain.number());
+    // A discarded epoch may have given the old one's numbers to other changes.
+    let known_number = if discards_epoch {
+        0
+    } else {
+        old_chain.number()
+    };
     // The previous fence may cover a change that the previous recovery has lost.
     let initial_fence_ms = Recovery::compute_fence_duration_ms(&initial.parameters);
     let known_fence_ms = (old_chain.iter_links().map(epochs::compute_link_fence_ms))
         .chain([initial_fence_ms, state.export_snapshot()?.fence_duration_ms])
-        .chain(may_have_lost_answers.then_some(record.fence_duration_ms))
+        .chain(may_have_lost_answers.then(|| record.compute_fence_duration_ms(known_number)))
         .fold(0, u64::max);
     let fence_duration_ms = epochs::cover_discarded_links(
         known_fence_ms,
@@ -310,6 +317,8 @@ pub fn recover_cluster(
     (new_cluster.validate()).map_err(|error| anyhow!("in the new epoch, {}", error.message))?;
     (changes.iter_published()).try_for_each(|change| new_cluster.add_change(change))?;
     signing::check_manifest(&new_cluster, &signers)?;
+    // It signs nothing, and has no data directory, so it binds no later command.
+    let is_rehearsal = signers.is_empty() && options.survivors.is_empty();
     let settings = SharedSettings::merge_machines(&collected_keys.settings);
     let output = output::EpochOutput {
         cluster: &new_cluster,
@@ -318,14 +327,15 @@ pub fn recover_cluster(
         signing_seeds: &signing_seeds,
         log: log.as_ref(),
         settings: &settings,
-        // A rehearsal signs nothing, and binds no later recovery.
         record: RecoveryRecord {
+            built_epoch: if is_rehearsal { 0 } else { epoch },
+            prepared_fences: BTreeSet::new(),
             signed_epoch: if signers.len() >= RECOVERY_QUORUM {
                 epoch
             } else {
                 0
             },
-            fence_duration_ms: if fence_duration_ms > initial_fence_ms && !signers.is_empty() {
+            fence_duration_ms: if fence_duration_ms > initial_fence_ms && !is_rehearsal {
                 fence_duration_ms
             } else {
                 0

@@ -52,8 +52,8 @@ impl EpochOutput<'_> {
                 ReplicaConfig::edit_file(staging, replica, |it| self.settings.apply_to_config(it))?;
             }
             let has_new_record = provisioning.as_mut().is_some_and(|it| {
-                let previous = it.keys.recovery;
-                it.keys.recovery.merge_record(self.record);
+                let previous = it.keys.recovery.clone();
+                it.keys.recovery.merge_record(&self.record);
                 it.keys.recovery != previous
             });
             if self.signing_seeds.is_empty() && !has_new_record {

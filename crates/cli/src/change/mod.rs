@@ -15,7 +15,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use vumara_change::Change;
 use vumara_client::{ConsoleError, read_monotonic_us};
-use vumara_config::{ClusterConfig, ClusterDirectory, read_change_file};
+use vumara_config::{ClusterConfig, ClusterDirectory, read_change_file, read_recorded_change_file};
+use vumara_recovery::find_raised_fence_ms;
 
 use crate::arguments::ClusterArgument;
 use crate::console::{Console, ConsoleArguments, EXIT_STATUS_HELP, Status};
@@ -83,10 +84,17 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             network,
             console,
         } => {
-            let change = read_change_file(&file)?;
+            let (change, has_fence_record) = read_recorded_change_file(&file)?;
             let mut console = console.connect(&mut config)?;
             download_changes(&mut console, &mut config)?;
             print_change(&config, &change, &file, &network)?;
+            ensure!(
+                has_fence_record
+                    || find_raised_fence_ms(&config, &change.amendment.parameters).is_none(),
+                "{} raises report_max_age_ms + removal_wait_ms, but no provisioning file records that: \
+                 prepare it again with this version",
+                file.display()
+            );
             restrictions::check_ending_restrictions(
                 &mut console,
                 &config,

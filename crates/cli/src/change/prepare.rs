@@ -165,8 +165,14 @@ pub fn run(config: &ClusterConfig, arguments: Arguments) -> Result<()> {
     );
     let text = super::describe_change(config, &change, &arguments.network)?;
     let parameters = &change.amendment.parameters;
-    record_fence_duration(config, parameters, arguments.provisioning.as_deref())?;
-    write_change_file(&arguments.output, &change)?;
+    let fence_ms = record_fence_duration(config, parameters, arguments.provisioning.as_deref())?;
+    write_change_file(&arguments.output, &change, fence_ms.is_some())?;
+    if let Some(fence_ms) = fence_ms {
+        print_diagnostic!(
+            "warning: a recovery that may lose answers now keeps all track closed for {fence_ms} ms, even if \
+             nobody confirms this change. Confirming any other change instead ends that"
+        );
+    }
     Ok(writeln!(
         io::stdout(),
         "{text}Wrote {}.",

@@ -21,7 +21,7 @@ impl Fixture {
     }
 
     /// Returns the cluster file with a change that raises the removal wait at height 9.
-    fn publish_raise(&self) -> ClusterConfig {
+    pub(super) fn publish_raise(&self) -> ClusterConfig {
         let mut amendment = self.create_amendment();
         amendment.parameters = self.raise_parameters();
         self.publish_amendment(amendment, 9)
@@ -72,7 +72,7 @@ fn a_raise_that_no_input_shows_is_in_the_key_records() {
             Some(&missing_file),
         ))
     };
-    assert_error(record_fence(config, &raised), "from 130000 to 210000");
+    assert_error(record_fence(config, &raised), "to 210000");
     record_fence(config, &config.parameters).unwrap();
     let published = fixture.publish_raise();
     record_fence(&published, &raised).unwrap();
@@ -82,10 +82,23 @@ fn a_raise_that_no_input_shows_is_in_the_key_records() {
     record_fence_duration(config, &raised, None).unwrap();
     fs::write(&file, backup).unwrap();
     let survivors = fixture.write_survivors::<5>("survivor", &fixture.list_records(1..=4));
-    for (count, expected_ms) in [(5, DEFAULT_FENCE_MS), (4, RAISED_FENCE_MS)] {
-        let report = fixture.recover_from(&survivors.each_ref()[..count], false);
-        assert_eq!(report.unwrap().fence_duration_ms, expected_ms);
-    }
+    let compute_fence_ms = |count| {
+        let report = fixture.recover_from(&survivors.each_ref()[..count], true);
+        report.unwrap().fence_duration_ms
+    };
+    assert_eq!(compute_fence_ms(5), DEFAULT_FENCE_MS);
+    // Another change has taken the number of the prepared one.
+    let changes_file = survivors[0].join("changes.bin");
+    fixture
+        .publish_change(9)
+        .write_changes(&changes_file)
+        .unwrap();
+    assert_eq!(compute_fence_ms(4), DEFAULT_FENCE_MS);
+    fs::remove_file(changes_file).unwrap();
+    assert_eq!(compute_fence_ms(4), RAISED_FENCE_MS);
+
+    let result = record_fence_duration(config, &raised, None);
+    assert_error(describe_error(result), "first install epoch=1");
 }
 
 #[test]

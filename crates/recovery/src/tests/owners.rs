@@ -78,11 +78,20 @@ fn an_installation_neither_gives_away_nor_overwrites_the_target_of_a_link() {
 fn evidence_lacks_the_target_of_a_link_that_the_replica_cannot_read() {
     let fixture = Fixture::create();
     let target = fixture.link_foreign_file("data/changes.bin");
-    let evidence = fixture.collect_as(0, "evidence");
+    let config_path = fixture.get_path("replica-0/replica.toml");
+    let result = crate::collect_evidence(&config_path, &fixture.get_path("evidence-0"));
     assert_untouched(&target);
+    assert!(
+        result
+            .err()
+            .unwrap()
+            .to_string()
+            .contains("Permission denied")
+    );
+    fs::remove_file(fixture.get_path("replica-0/data/changes.bin")).unwrap();
+    let evidence = fixture.collect_as(0, "evidence");
     assert!(evidence.join("metadata").exists() && !evidence.join("changes.bin").exists());
 
-    let config_path = fixture.get_path("replica-0/replica.toml");
     let result = (ServiceOwner::find_for_replica(&config_path).unwrap()).refuse_root(&config_path);
     assert_eq!(result.is_err(), rustix::process::geteuid().is_root());
 }
