@@ -250,8 +250,13 @@ fn a_longer_fence_is_prepared_only_with_the_provisioning_file() {
 fn no_key_that_depends_on_an_ended_epoch_is_issued() {
     let cluster = LocalCluster::create();
     let run_line = |line: &str| run_vumara(&cluster.directory.0, line.split(' '));
-    let output = run_line("recover --cluster=. --accept-data-loss --output=epoch-1 replica-0/data");
-    assert!(output.status.success(), "{output:?}");
+    for line in [
+        "recover --cluster=. --accept-data-loss --recovery-key=recovery-0.key --output=epoch-1 replica-0/data",
+        "recover sign --recovery-key=recovery-1.key epoch-1",
+    ] {
+        let output = run_line(line);
+        assert!(output.status.success(), "{output:?}");
+    }
     let output = run_line("keys renew-replica --cluster=. --replica=0 --output=new.key");
     assert_refused(&output, &["epoch=0 has ended"]);
     run_keys(&cluster.directory.0, "issue --train=0 --output=train.keys");

@@ -48,7 +48,8 @@ pub use self::reconstruction::DataLoss;
 use self::reconstruction::{Inputs, Reconstruction};
 pub use self::settings::SharedSettings;
 pub use self::signing::{
-    SigningReport, create_first_keys, replace_recovery_keys, sign_last_statement,
+    SigningReport, create_first_keys, record_signed_epoch, replace_recovery_keys,
+    sign_last_statement,
 };
 use self::survivor::Survivor;
 pub use self::switches::{DeletedClamp, SwitchLosses};

@@ -115,6 +115,21 @@ pub fn sign_last_statement(path: &Path, key_files: &[PathBuf]) -> Result<Signing
     Ok(report)
 }
 
+/// Records the epoch of a completely signed manifest in the provisioning file beside its output
+/// directory, if there is one, as a recovery does that has 2 keys.
+pub fn record_signed_epoch(report: &SigningReport) -> Result<()> {
+    let machine = ClusterDirectory(report.path.with_file_name(".."));
+    let (statement, path) = (&report.statement, machine.get_provisioning_file());
+    if report.missing_count > 0 || statement.get_manifest().is_none() || !path.exists() {
+        return Ok(());
+    }
+    let cluster = ClusterConfig::parse_manifest(statement, &machine.get_cluster_file())?;
+    let mut provisioning = ProvisioningFile::open(&cluster, &path)?;
+    let record = &mut provisioning.keys.recovery;
+    record.signed_epoch = record.signed_epoch.max(statement.epoch);
+    Ok(provisioning.save_keys()?)
+}
+
 /// Fails unless `statements` have the manifest of `cluster`, with enough signatures.
 pub(super) fn check_signatures(
     cluster: &ClusterConfig,

@@ -16,7 +16,7 @@ use vumara_observer::log::Gap;
 use vumara_protocol::{RECOVERY_KEY_COUNT, ReplicaId};
 use vumara_recovery::{
     AuditTail, DeviceName, RecoveryOptions, Revocation, collect_evidence, install_epoch,
-    install_public_files, recover_cluster, sign_last_statement,
+    install_public_files, record_signed_epoch, recover_cluster, sign_last_statement,
 };
 
 pub use self::report::write_signing_report;
@@ -150,7 +150,9 @@ fn run_step(step: Step, cluster: &ClusterArgument) -> Result<()> {
             }
         }
         Step::Sign { recovery_key, path } => {
-            write_signing_report(stdout, &sign_last_statement(&path, &recovery_key)?)?;
+            let report = sign_last_statement(&path, &recovery_key)?;
+            write_signing_report(stdout, &report)?;
+            record_signed_epoch(&report)?;
         }
         Step::Install { config, source } => {
             let report = match config {
