@@ -7,7 +7,7 @@ use serde_json::json;
 use vumara_config::{ClusterConfig, ClusterDirectory};
 use vumara_protocol::{MATCH_QUORUM, StatementContent};
 use vumara_recovery::{
-    COMPLETE_SURVIVOR_COUNT, RecoveryReport, SigningReport, Stops, SwitchLosses,
+    COMPLETE_SURVIVOR_COUNT, DeviceName, RecoveryReport, SigningReport, Stops, SwitchLosses,
 };
 
 const LOST_ANSWER_STEPS: &str = "\
@@ -58,6 +58,12 @@ pub fn write_report(output: &mut impl Write, report: &RecoveryReport) -> Result<
             output,
             "The keys of {name} below generation {generation} are revoked."
         )?;
+        if matches!(name, DeviceName::Dispatcher(_)) && !cluster.guest_dispatchers.is_empty() {
+            writeln!(
+                output,
+                "If {name} is a guest in other areas, revoke its keys there too."
+            )?;
+        }
     }
     writeln!(
         output,
