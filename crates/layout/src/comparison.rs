@@ -85,9 +85,12 @@ impl TrackComparison {
             for (&&block, shape) in &survey.added {
                 let new_lines = (shape.lines.iter())
                     .filter(|&it| !retired_drawing.compute_overlap([it]).is_total);
-                let others = live_drawing.compute_overlap(new_lines).blocks.into_iter();
-                let pairs =
-                    (others.filter(|&it| it != block)).map(|it| (it.max(block), it.min(block)));
+                let mut others = live_drawing.compute_overlap(new_lines.clone()).blocks;
+                if !shape.is_reduced() {
+                    others.extend(live_drawing.list_adjacent_blocks(new_lines));
+                }
+                let pairs = (others.into_iter().filter(|&it| it != block))
+                    .map(|it| (it.max(block), it.min(block)));
                 comparison.duplicates.extend(pairs);
             }
         }

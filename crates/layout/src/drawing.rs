@@ -12,8 +12,37 @@ use crate::{BlockDefinition, BlockId, Point};
 const MAX_OFFSET_M: f64 = 0.95;
 /// Lines that share at most this length only touch.
 const MAX_CONTACT_M: f64 = 0.5;
+const TOUCHING: Tolerance = Tolerance {
+    offset_m: MAX_OFFSET_M,
+    slope: 0.5,
+    length_m: MAX_CONTACT_M,
+};
+/// A shallow flyover in Cologne stays within this offset for 36 m.
+const CROSSING: Tolerance = Tolerance {
+    length_m: 50.0,
+    ..TOUCHING
+};
+const PARALLEL: Tolerance = Tolerance {
+    slope: 0.005,
+    length_m: 5.0,
+    ..TOUCHING
+};
+/// Two trains cannot pass at this offset, so such a line is an imprecise copy.
+const ADJACENT: Tolerance = Tolerance {
+    offset_m: 2.5,
+    slope: 0.005,
+    length_m: 50.0,
+};
 /// Track that is removed within this distance of new track may have been moved there.
 const VICINITY_M: f64 = 10.0;
+
+/// Two blocks share track if their lines are within `offset_m` and `slope` for over `length_m`.
+#[derive(Clone, Copy)]
+struct Tolerance {
+    offset_m: f64,
+    slope: f64,
+    length_m: f64,
+}
 
 /// Two consecutive points of a link's polyline, in decimetres.
 type Line = [[i32; 2]; 2];
@@ -121,7 +150,7 @@ fn compute_envelope([start, end]: Line, margin_m: f64) -> AABB<[f64; 2]> {
 }
 
 /// Returns the distances from the start of `line` between which `other` runs along it.
-fn find_shared_interval(line: Line, other: Line) -> Option<[f64; 2]> {
+fn find_shared_interval(line: Line, other: Line, tolerance: Tolerance) -> Option<[f64; 2]> {
     let length_m = measure_length_m(line);
     let [cosine, sine] = compute_vector_m(line).map(|it| it / length_m);
     let [(first_m, first_offset_m), (second_m, second_offset_m)] = other.map(|point| {
@@ -133,8 +162,8 @@ fn find_shared_interval(line: Line, other: Line) -> Option<[f64; 2]> {
         first_m.max(second_m).min(length_m),
     ];
     let slope = (second_offset_m - first_offset_m) / (second_m - first_m);
-    let is_near = |it: &f64| (first_offset_m + slope * (it - first_m)).abs() <= MAX_OFFSET_M;
-    (interval[0] < interval[1] && slope.abs() < 0.5 && interval.iter().all(is_near))
+    let is_near = |it: &f64| (first_offset_m + slope * (it - first_m)).abs() <= tolerance.offset_m;
+    (interval[0] < interval[1] && slope.abs() < tolerance.slope && interval.iter().all(is_near))
         .then_some(interval)
 }
 
@@ -200,14 +229,39 @@ impl Drawing {
         .map(|entry| entry.data)
     }
 
+    /// Returns the blocks that share more of the course of `lines` than a crossing explains.
+    pub(crate) fn list_shared_blocks(&self, lines: &BTreeSet<Line>) -> BTreeSet<BlockId> {
+        let list_blocks = |tolerance| self.measure_overlap(lines, tolerance).blocks;
+        [CROSSING, PARALLEL]
+            .into_iter()
+            .flat_map(list_blocks)
+            .collect()
+    }
+
+    /// Returns the blocks that run beside `lines` more closely than real track can.
+    pub(crate) fn list_adjacent_blocks<'a>(
+        &self,
+        lines: impl IntoIterator<Item = &'a Line>,
+    ) -> BTreeSet<BlockId> {
+        self.measure_overlap(lines, ADJACENT).blocks
+    }
+
     pub(crate) fn compute_overlap<'a>(&self, lines: impl IntoIterator<Item = &'a Line>) -> Overlap {
+        self.measure_overlap(lines, TOUCHING)
+    }
+
+    fn measure_overlap<'a>(
+        &self,
+        lines: impl IntoIterator<Item = &'a Line>,
+        tolerance: Tolerance,
+    ) -> Overlap {
         let mut shared_lengths_m = BTreeMap::<BlockId, f64>::new();
         let (mut uncovered_m, mut multiple_m) = (0.0, 0.0);
         for &line in lines {
-            let mut intervals = Vec::from_iter(
-                (self.iter_near_lines(line, MAX_OFFSET_M))
-                    .filter_map(|(block, other)| Some((find_shared_interval(line, other)?, block))),
-            );
+            let mut intervals =
+                Vec::from_iter((self.iter_near_lines(line, tolerance.offset_m)).filter_map(
+                    |(block, other)| Some((find_shared_interval(line, other, tolerance)?, block)),
+                ));
             intervals.sort_by(|a, b| a.0[0].total_cmp(&b.0[0]));
             // How far the intervals so far reach, by block and in all.
             let (mut block_ends_m, mut covered_m) = (BTreeMap::<BlockId, f64>::new(), 0.0_f64);
@@ -226,7 +280,7 @@ impl Drawing {
             }
             uncovered_m += line_gap_m;
         }
-        shared_lengths_m.retain(|_, length_m| *length_m > MAX_CONTACT_M);
+        shared_lengths_m.retain(|_, length_m| *length_m > tolerance.length_m);
         Overlap {
             is_total: !shared_lengths_m.is_empty() && uncovered_m <= 2.0 * MAX_CONTACT_M,
             is_multiple: multiple_m > MAX_CONTACT_M * (shared_lengths_m.len() + 1) as f64,

@@ -395,6 +395,14 @@ fn defects_are_refused_with_their_names() {
             ),
             Some(r#"block "Copy" of area "a2" lies on ["W1", "W2"] of area "a1""#),
         ),
+        (
+            create_area(
+                2,
+                &[east_blocks[0], ("Spur", -400, 10)],
+                &[(1000, "Rhine", 1)],
+            ),
+            Some(r#"block "Spur" of area "a2" lies on ["W1"] of area "a1""#),
+        ),
     ];
     for (east, expected) in cases {
         let network = Network::new(vec![west.clone(), east]).unwrap();
@@ -409,6 +417,31 @@ fn defects_are_refused_with_their_names() {
             !message.is_some_and(|it| it.contains("does not pair up"))
         );
     }
+}
+
+/// Checks a straight block of 1,000 m against one of another area, between `points`.
+fn check_against_straight_block(points: [[f64; 2]; 2]) -> bool {
+    let boundaries = Value::from_iter(
+        (points.iter().enumerate())
+            .map(|(index, [x_m, y_m])| json!({"name": index.to_string(), "x_m": x_m, "y_m": y_m})),
+    );
+    let blocks = json!([{"name": "E", "length_m": 200, "links": [["0", "1"]]}]);
+    let file = json!({"format": "vumara-layout", "version": 4, "boundaries": boundaries, "blocks": blocks});
+    let east = Area {
+        layout: Arc::new(Layout::from_bytes(file.to_string().as_bytes()).unwrap()),
+        ..create_area(2, &[("E", 0, 1)], &[])
+    };
+    let areas = vec![create_area(1, &[("W", 0, 1000)], &[]), east];
+    Network::new(areas).unwrap().check().is_ok()
+}
+
+#[test]
+fn shallow_flyover_is_no_shared_track_but_an_imprecise_copy_is() {
+    assert!(check_against_straight_block([[982.0, -0.9], [1100.0, 5.0]]));
+    assert!(!check_against_straight_block([
+        [920.0, -0.8],
+        [1100.0, 2.8]
+    ]));
 }
 
 #[test]

@@ -309,10 +309,22 @@ fn only_a_link_along_another_is_a_duplicate() {
         ("0,400 400,0", 0),
         ("0,0,1 400,404", 0),
         ("0,4 400,404", 0),
+        ("0,2 400,402", 1),
+        ("0,3.4 400,403.4", 1),
     ] {
         let (_, comparison) = network.compare_track(&create_network(&[block, ("X", 500, &[link])]));
         assert_eq!(comparison.duplicates.len(), expected_count, "link={link}");
     }
+}
+
+/// The input equals that for a second track, so no comparison can tell: see journal/duplicate-track.md.
+#[test]
+#[should_panic(expected = "the copy is accepted")]
+fn a_copy_of_a_block_at_the_distance_of_a_second_track_is_a_duplicate() {
+    let block: Block = ("B", 400, &["0,0 400,0"]);
+    let target = create_network(&[block, ("Copy", 400, &["0,4 400,4"])]);
+    let (_, comparison) = Network::new(create_network(&[block])).compare_track(&target);
+    assert!(!comparison.duplicates.is_empty(), "the copy is accepted");
 }
 
 fn create_succession(retired: u32, successors: &[u32], is_complete: bool) -> Succession {

@@ -2,8 +2,9 @@
 //! track independently.
 //!
 //! A border's two positions must be within 1 m. No two blocks may have one name, and no block may
-//! lie entirely on track of one other area. Layouts with an `origin` are converted to that of the
-//! first. Nominal and schematic positions are not compared. Up to 20 defects are named.
+//! lie on track of another area: entirely, for over 50 m, or in parallel for over 5 m. Layouts with
+//! an `origin` are converted to that of the first. Nominal and schematic positions are not compared.
+//! Up to 20 defects are named.
 
 use std::borrow::Cow;
 use std::collections::HashMap;
@@ -125,9 +126,13 @@ impl Network {
             for area in self.area_ids().filter(|&area: &AreaId| area != other) {
                 for (_, shape) in &shapes[area.index()] {
                     let overlap = drawing.compute_overlap(&shape.lines);
+                    let blocks = match overlap.is_total || overlap.blocks.is_empty() {
+                        true => overlap.blocks,
+                        false => drawing.list_shared_blocks(&shape.lines),
+                    };
                     // `list_shared_names` reports a block with a namesake.
-                    if overlap.is_total && other_layout.find_block(&shape.name).is_none() {
-                        let names = overlap.blocks.iter().map(|&it| other_layout.block_name(it));
+                    if !blocks.is_empty() && other_layout.find_block(&shape.name).is_none() {
+                        let names = blocks.iter().map(|&it| other_layout.block_name(it));
                         defects.push(format!(
                             "block {:?} of area {:?} lies on {:?} of area {:?}",
                             shape.name,
