@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use vumara_authority::{CommandReply, DispatcherId, Recovery};
+use vumara_change::PublishedChange;
 use vumara_client::{ClientError, DispatcherClient, ServiceConfig};
 use vumara_config::{ClusterConfig, ClusterDirectory, read_device_keys};
 use vumara_protocol::{DeviceClass, DeviceId, DeviceKeys, ReplicaId};
@@ -211,6 +212,11 @@ impl ConsoleArguments {
     }
 }
 
+/// Returns whether `change` is more than a link, which is all that a replica's own file has.
+pub fn is_complete(change: &PublishedChange) -> bool {
+    change.layout.is_some() && change.roles.is_some()
+}
+
 fn has_devices(config: &ClusterConfig, devices: &[DeviceId]) -> bool {
     (devices.iter()).all(|&device| config.roster.classify_device(device).is_some())
 }
@@ -258,6 +264,14 @@ pub struct Console {
 }
 
 impl Console {
+    /// Dates later commands as if they had been called `delay_us` ago, unless that would expire them.
+    pub fn redate_commands(&mut self, delay_us: vumara_client::Micros) {
+        if delay_us < vumara_client::MAX_COMMAND_WAIT_US {
+            self.started_us = vumara_client::read_monotonic_us() - delay_us;
+            self.client.backdate_commands(Some(self.started_us));
+        }
+    }
+
     /// Gives `config` the current devices and layout. It waits for a pending change that alters them.
     pub fn follow_changes(&mut self, config: &mut ClusterConfig) -> Result<()> {
         let (published_number, unpublished_link) = self.client.show_configuration(self.timeout)?;
@@ -275,7 +289,7 @@ impl Console {
     /// Adds the changes up to `last_number` to `config`, and completes those of which it has only the link.
     pub fn fetch_changes(&mut self, config: &mut ClusterConfig, last_number: u32) -> Result<()> {
         let changes = config.published_changes().iter();
-        let complete_count = changes.take_while(|it| it.roles.is_some()).count() as u32;
+        let complete_count = changes.take_while(|it| is_complete(it)).count() as u32;
         self.saved_number = self.saved_number.min(complete_count);
         for number in complete_count + 1..=last_number {
             config.add_change(self.client.fetch_change(number, self.timeout)?)?;

@@ -11,7 +11,7 @@ use std::process::{Command, Output, Stdio};
 
 use serde_json::Value;
 use support::{LocalCluster, TIMEOUT, assert_refused, run_vumara, wait_until};
-use vumara_authority::{Layout, Parameters};
+use vumara_authority::{BlockId, Command as Order, Layout, Parameters, Restriction, RestrictionId};
 use vumara_client::DispatcherClient;
 use vumara_config::{ClusterDirectory, read_change_file, read_device_keys};
 use vumara_launcher::Signal;
@@ -405,6 +405,78 @@ fn a_repeated_stop_completes_its_area_after_a_change() {
         assert!(text.contains("INCOMPLETE"), "{text}");
         assert!(!text.contains("To lift"), "{text}");
     }
+}
+
+#[test]
+fn a_repeated_closure_or_limit_completes_its_area_after_a_change() {
+    let cluster = LocalCluster::start();
+    let limit = "dispatch limit-speed --speed-kmh 30 --prefix B --id 10";
+    expect_status(&cluster, limit, 0);
+    let cluster = change_layout(cluster, "");
+    let text = expect_status(&cluster, &limit.replace("30", "40"), 3);
+    assert!(!text.contains("To lift"), "{text}");
+    for _ in 0..2 {
+        let text = expect_status(&cluster, limit, 3);
+        assert!(text.contains("All 2 restrictions"), "{text}");
+    }
+    assert!(expect_status(&cluster, "dispatch show-block B8", 0).contains("30 km/h"));
+    let text = expect_status(&cluster, "dispatch close --prefix B5 --id 7", 3);
+    assert!(
+        text.contains("Already imposed 7: closure of 2 blocks"),
+        "{text}"
+    );
+    assert!(!text.contains("NOT CHECKED"), "{text}");
+}
+
+#[test]
+fn sync_completes_a_file_that_has_only_the_link() {
+    let cluster = start_with_changed_layout("");
+    wait_for_change(&cluster);
+    let replica_file = cluster.get_replica_path(0, "data/changes.bin");
+    wait_until("the replica has stored the link", || {
+        fs::copy(&replica_file, get_changes_file(&cluster)).is_ok()
+            && !run_line(&cluster, "change export-layout --output next.json")
+                .status
+                .success()
+    });
+    expect_status(&cluster, "change sync --timeout-s=60", 0);
+    expect_status(&cluster, "change export-layout --output next.json", 0);
+}
+
+#[test]
+fn search_of_many_restrictions_does_not_count_against_the_confirmation_window() {
+    let mut cluster = LocalCluster::start();
+    let mut dispatcher = connect_dispatcher(&cluster, 1);
+    for id in (0..300).map(RestrictionId) {
+        let restriction = Restriction::StopBlocks {
+            blocks: vec![BlockId(0)],
+        };
+        (dispatcher.send_command(&Order::Impose { id, restriction }, TIMEOUT)).unwrap();
+    }
+    for replica in ReplicaId::all() {
+        cluster.kill_replica(replica.index());
+        ReplicaConfig::edit_file(&cluster.directory, replica, |config| {
+            config.consensus.min_tick_interval_us = 32_000;
+        })
+        .unwrap();
+    }
+    cluster.start_replicas(0..REPLICA_COUNT);
+    expect_status(&cluster, "dispatch close B7 --id 700", 0);
+    let path = cluster.directory.0.join("network.json");
+    let names = ["B0", "B1", "B2", "B3", "B4", "X5a", "X5b", "B6"];
+    create_line(&names).save(&path).unwrap();
+    expect_status(&cluster, "dispatch close B5 --id 500", 0);
+    let statements = "removed.B5 = []\nremoved.B7 = []";
+    fs::write(path.with_file_name("track.toml"), statements).unwrap();
+    let line = "change prepare --layout network.json --successors track.toml --output next.change";
+    expect_status(&cluster, line, 0);
+    // The search takes at least 300 ticks, or 9.6 s, and the rest of the command at most 7 s.
+    let line = "change confirm next.change --ending-restrictions 500,700";
+    let text = expect_status(&cluster, line, 4);
+    let (_, rest) = text.split_once("confirms it within ").expect(&text);
+    let remaining_s: u64 = rest.split(' ').next().unwrap().parse().unwrap();
+    let window_s = cluster.config.parameters.confirmation_window_ms / 1000;
+    assert!(remaining_s + 9 > window_s, "{text}");
 }
 
 #[test]

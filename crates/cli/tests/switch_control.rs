@@ -136,6 +136,12 @@ fn control_begins_in_a_running_cluster_and_its_controller_follows_a_recovery() {
         sensors.run_for(POLL_INTERVAL).unwrap();
     });
     wait_for_controller(0);
+    let index = cluster.config.roster.dispatcher_count;
+    let line = format!("dispatch --cluster=. --timeout-s=60 revoke-keys dispatcher {index}");
+    support::assert_refused(
+        &run_vumara(&root, line.split(' ')),
+        &["is a switch controller"],
+    );
     assert!(run_line(&root, start_control).contains("! switch control begins"));
     confirm_line(&root, "change confirm control.change");
 

@@ -85,8 +85,11 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             console,
         } => {
             let (change, has_fence_record) = read_recorded_change_file(&file)?;
-            let mut console = console.connect(&mut config)?;
+            let console_arguments = console;
+            let mut console = console_arguments.connect(&mut config)?;
             download_changes(&mut console, &mut config)?;
+            network.update_other_areas(&config, &change, &console_arguments)?;
+            let waited_us = read_monotonic_us() - console.started_us;
             print_change(&config, &change, &file, &network)?;
             ensure!(
                 has_fence_record
@@ -100,8 +103,19 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
                 &config,
                 &change,
                 &ending_restrictions,
+                waited_us,
             )?;
-            return Ok(confirm_change(&mut console, &mut config, &change)?.to_exit_code());
+            let status = confirm_change(&mut console, &mut config, &change)?;
+            if status == Status::Applied
+                && let Err(error) =
+                    network.check_applied_change(&config, &change, &console_arguments)
+            {
+                print_diagnostic!(
+                    "warning: another area may have changed meanwhile, so keep the new track closed \
+                     until `vumara layout check` accepts the network: {error:#}"
+                );
+            }
+            return Ok(status.to_exit_code());
         }
         Action::ExportLayout { output } => export_layout(&config, &output)?,
         Action::Sync { console } => {

@@ -2,11 +2,17 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use vumara_change::Change;
-use vumara_config::{ClusterConfig, NetworkConfig, NetworkDirectory};
+use vumara_config::{ClusterConfig, ClusterDirectory, NetworkConfig, NetworkDirectory};
 use vumara_layout::Layout;
+use vumara_service::raise_open_file_limit;
+
+use crate::adoption::is_layout_current;
+use crate::console::ConsoleArguments;
 
 #[derive(clap::Args)]
 #[group(id = "network_arguments", multiple = true)]
@@ -39,6 +45,68 @@ impl Arguments {
         Ok(config.filter(|it| it.find_cluster(cluster.cluster_id).is_some()))
     }
 
+    /// Gives the files of the other areas their current layouts, if `change` has a layout. Fails
+    /// unless each area has answered, or has a `--neighbour-layout`.
+    pub fn update_other_areas(
+        &self,
+        cluster: &ClusterConfig,
+        change: &Change,
+        console: &ConsoleArguments,
+    ) -> Result<()> {
+        if !change.has_layout_change() {
+            return Ok(());
+        }
+        let Some(config) = self.load_config(cluster)? else {
+            return Ok(());
+        };
+        let default_keys = ClusterDirectory(cluster.path.with_file_name(""))
+            .get_dispatcher_key_file(console.dispatcher.unwrap_or(0));
+        let guest = ConsoleArguments {
+            dispatcher: None,
+            keys: Some(console.keys.clone().unwrap_or(default_keys)),
+            ..console.clone()
+        };
+        let update_area = |name: &str, mut area: ClusterConfig| {
+            let is_current = is_layout_current(&area, Duration::from_secs(console.timeout_s));
+            if is_current.with_context(|| {
+                format!("the current layout of area {name:?} is unknown: if it is down, state it with --neighbour-layout")
+            })? {
+                return Ok(());
+            }
+            (guest.connect(&mut area))
+                .and_then(|mut console| super::download_changes(&mut console, &mut area))
+                .with_context(|| {
+                    format!("the stored layout of area {name:?} is outdated: copy its changes.bin, or pass --neighbour-layout")
+                })
+        };
+        let other_areas = (config.areas.iter().zip(config.clusters)).filter(|(area, _)| {
+            area.cluster_id != cluster.cluster_id
+                && self.neighbour_layout.iter().all(|it| it.0 != area.name)
+        });
+        // Each area takes 7 descriptors. One that lacks them fails the check.
+        _ = raise_open_file_limit();
+        thread::scope(|scope| {
+            let threads = other_areas.map(|(it, area)| scope.spawn(|| update_area(&it.name, area)));
+            (Vec::from_iter(threads).into_iter())
+                .try_for_each(|it| it.join().expect("update_area does not panic"))
+        })
+    }
+
+    /// Checks the network again once `cluster` has published `change`. Areas exchange no messages, so
+    /// two can change at once, but then at least one of the two consoles sees both changes here.
+    pub fn check_applied_change(
+        &self,
+        cluster: &ClusterConfig,
+        change: &Change,
+        console: &ConsoleArguments,
+    ) -> Result<()> {
+        if !change.has_layout_change() {
+            return Ok(());
+        }
+        self.update_other_areas(cluster, change, console)?;
+        self.check_layout(cluster, cluster.load_layout()?, 0)
+    }
+
     /// Checks the network in which `cluster` has applied `change`, if that has a layout.
     pub fn check_change(&self, cluster: &ClusterConfig, change: &Change) -> Result<()> {
         if !change.has_layout_change() {
@@ -46,8 +114,18 @@ impl Arguments {
         }
         let current = cluster.load_layout()?;
         let next = current.apply_changes([&change.layout])?;
+        let border_count = current.borders().len().max(next.borders().len());
+        self.check_layout(cluster, Arc::new(next), border_count)
+    }
+
+    /// Checks the network in which `cluster` has `layout`. One must exist unless `border_count` is 0.
+    fn check_layout(
+        &self,
+        cluster: &ClusterConfig,
+        layout: Arc<Layout>,
+        border_count: usize,
+    ) -> Result<()> {
         let Some(config) = self.load_config(cluster)? else {
-            let border_count = current.borders().len().max(next.borders().len());
             ensure!(
                 border_count == 0 && self.neighbour_layout.is_empty(),
                 "--network is required to check the layout, which has border_count={border_count}, against its neighbours"
@@ -57,7 +135,7 @@ impl Arguments {
         let path = config.path.display();
         let own_area = (config.find_cluster(cluster.cluster_id))
             .with_context(|| format!("{path}: no area has cluster_id={}", cluster.cluster_id))?;
-        let mut network = config.load_network()?.with_layout(own_area, Arc::new(next));
+        let mut network = config.load_network()?.with_layout(own_area, layout);
         for (name, file) in &self.neighbour_layout {
             let area =
                 (network.find_area(name).filter(|&area| area != own_area)).with_context(|| {

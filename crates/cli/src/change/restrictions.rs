@@ -1,25 +1,32 @@
 //! The restrictions that end on removed track, which each confirming dispatcher must name.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 
 use anyhow::{Result, bail, ensure};
-use vumara_authority::Restriction::{Closure, SpeedLimit, StopBlocks};
 use vumara_authority::{BlockId, Command, CommandReply, RestrictionId};
 use vumara_change::Change;
+use vumara_client::{Micros, read_monotonic_us};
 use vumara_config::ClusterConfig;
 use vumara_layout::escape_invisible;
+use vumara_observer::audit::get_restricted_blocks;
 
 use super::track::Review;
 use crate::console::Console;
 
+/// A query that takes longer has stalled, and the excess counts against the confirmation window.
+const MAX_QUERY_TIME_US: Micros = 1_000_000;
+/// Bounds the search while other dispatchers keep imposing restrictions.
+const MAX_PASS_COUNT: usize = 8;
+
 /// Prints the restrictions of the track that `change` may move without them. Fails unless
-/// `stated_ids` has all of them.
+/// `stated_ids` has all of them. The console has waited for `waited_us` since its call.
 pub fn check_ending_restrictions(
     console: &mut Console,
     config: &ClusterConfig,
     change: &Change,
     stated_ids: &[u32],
+    waited_us: Micros,
 ) -> Result<()> {
     if change.layout.added_blocks.is_empty()
         || change.layout.successions.iter().all(|it| it.is_complete)
@@ -29,7 +36,8 @@ pub fn check_ending_restrictions(
     let (layout, removed) = (config.load_layout()?, config.load_removed_track()?);
     let review = Review::new(&layout, &change.layout, &removed)?;
     let mut ending_ids = Vec::new();
-    for (id, blocks) in find_restrictions(console, &review.list_unconfirmed_removals())? {
+    let removed_blocks = review.list_unconfirmed_removals();
+    for (id, blocks) in find_restrictions(console, &removed_blocks, waited_us)? {
         let names = Vec::from_iter(blocks.into_iter().map(|it| review.format_name(it)));
         writeln!(
             io::stdout(),
@@ -49,40 +57,113 @@ pub fn check_ending_restrictions(
 }
 
 /// Returns each restriction that covers any of `blocks`, with those that it covers.
+///
+/// That takes a query per restriction, and so can take minutes. It therefore reads the list again
+/// until that has no new restriction, and then moves the start of the confirmation window.
 fn find_restrictions(
     console: &mut Console,
     blocks: &BTreeSet<BlockId>,
+    mut waited_us: Micros,
 ) -> Result<Vec<(RestrictionId, Vec<BlockId>)>> {
-    let mut send_query = |query| {
-        (console.client.send_command_once(&query, console.timeout)).map(|answer| answer.reply)
-    };
-    let mut restrictions = Vec::new();
-    let mut page_id = (!blocks.is_empty()).then_some(RestrictionId(0));
-    while let Some(first_id) = page_id {
-        let reply = send_query(Command::ListRestrictions { first_id })?;
-        let CommandReply::Restrictions { entries, next_id } = reply else {
-            bail!("expected a page of restrictions, but got {reply:?}");
-        };
-        for id in (entries.iter().filter(|it| it.block_count > 0)).map(|it| it.id) {
-            // The query is refused if the restriction has been lifted since.
-            if let CommandReply::Restriction { restriction, .. } =
-                send_query(Command::ShowRestriction { id })?
-                && let Closure {
-                    blocks: mut covered,
-                }
-                | StopBlocks {
-                    blocks: mut covered,
-                }
-                | SpeedLimit {
-                    blocks: mut covered,
-                    ..
-                } = restriction
-            {
-                covered.retain(|block| blocks.contains(block));
-                restrictions.extend((!covered.is_empty()).then_some((id, covered)));
-            }
-        }
-        page_id = next_id;
+    if blocks.is_empty() {
+        return Ok(Vec::new());
     }
+    let send_query = |query| {
+        let sent_us = read_monotonic_us();
+        let answer = console.client.send_command_once(&query, console.timeout)?;
+        waited_us += (read_monotonic_us() - sent_us).saturating_sub(MAX_QUERY_TIME_US);
+        Ok(answer.reply)
+    };
+    let restrictions = scan_restrictions(blocks, send_query)?;
+    console.redate_commands(waited_us);
     Ok(restrictions)
+}
+
+fn scan_restrictions(
+    blocks: &BTreeSet<BlockId>,
+    mut send_query: impl FnMut(Command) -> Result<CommandReply>,
+) -> Result<Vec<(RestrictionId, Vec<BlockId>)>> {
+    // By identifier, the serial and the covered part of `blocks`.
+    let mut known = BTreeMap::new();
+    for _ in 0..MAX_PASS_COUNT {
+        let (mut previous, mut has_new_entry) = (std::mem::take(&mut known), false);
+        let mut page_id = Some(RestrictionId(0));
+        while let Some(first_id) = page_id {
+            let reply = send_query(Command::ListRestrictionDetails { first_id })?;
+            let CommandReply::RestrictionDetails { entries, next_id } = reply else {
+                bail!("expected a page of restrictions, but got {reply:?}");
+            };
+            for entry in entries.iter().filter(|it| it.summary.block_count > 0) {
+                let (id, serial) = (entry.summary.id, entry.serial);
+                if let Some(unchanged) = previous.remove(&id).filter(|(it, _)| *it == serial) {
+                    known.insert(id, unchanged);
+                    continue;
+                }
+                has_new_entry = true;
+                // The query is refused if the restriction has been lifted since.
+                if let CommandReply::Restriction { restriction, .. } =
+                    send_query(Command::ShowRestriction { id })?
+                {
+                    let mut covered = get_restricted_blocks(&restriction).to_vec();
+                    covered.retain(|block| blocks.contains(block));
+                    known.insert(id, (serial, covered));
+                }
+            }
+            page_id = next_id;
+        }
+        if !has_new_entry {
+            break;
+        }
+    }
+    let restrictions = known.into_iter().map(|(id, (_, covered))| (id, covered));
+    Ok(restrictions.filter(|it| !it.1.is_empty()).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use vumara_authority::{
+        DispatcherId, Restriction, RestrictionDetails, RestrictionKind, RestrictionSummary,
+    };
+
+    use super::*;
+
+    #[test]
+    fn scan_finds_a_restriction_that_is_imposed_or_replaced_meanwhile() {
+        // By identifier, the serial's number and the block.
+        let mut stops = BTreeMap::from([(2, (0, 0)), (3, (1, 0))]);
+        let summarize = |id| RestrictionSummary {
+            id: RestrictionId(id),
+            owner: DispatcherId(0),
+            kind: RestrictionKind::StopBlocks,
+            block_count: 1,
+            is_in_force: true,
+        };
+        let mut shown_ids = Vec::new();
+        let send_query = |query| {
+            let Command::ShowRestriction { id } = query else {
+                let entries = stops.iter().map(|(&id, (number, _))| RestrictionDetails {
+                    summary: summarize(id),
+                    serial: format!("0.{number}").parse().unwrap(),
+                    reason: String::new(),
+                });
+                let (entries, next_id) = (entries.collect(), None);
+                return Ok(CommandReply::RestrictionDetails { entries, next_id });
+            };
+            shown_ids.push(id.0);
+            if id.0 == 3 {
+                stops.extend([(1, (2, 5)), (2, (3, 5))]);
+            }
+            let blocks = vec![BlockId(stops[&id.0].1)];
+            Ok(CommandReply::Restriction {
+                summary: summarize(id.0),
+                restriction: Restriction::StopBlocks { blocks },
+            })
+        };
+        let found = scan_restrictions(&[BlockId(5)].into(), send_query).unwrap();
+        assert_eq!(
+            found,
+            [1, 2].map(|id| (RestrictionId(id), vec![BlockId(5)]))
+        );
+        assert_eq!(shown_ids, [2, 3, 1, 2]);
+    }
 }

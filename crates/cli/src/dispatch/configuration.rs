@@ -6,10 +6,10 @@ use anyhow::{Result, ensure};
 use vumara_change::{Link, PublishedChange};
 use vumara_config::{ClusterConfig, ClusterDirectory, ConfigError};
 use vumara_layout::{Layout, LayoutChange, Succession};
-use vumara_protocol::AnswerCertificate;
+use vumara_protocol::{AnswerCertificate, DeviceClass};
 
-use super::action::Action;
-use crate::console::Console;
+use super::action::{Action, DeviceArgument};
+use crate::console::{Console, is_complete};
 use crate::diagnostic::DeferredWarnings;
 
 pub struct KnownConfiguration {
@@ -69,6 +69,19 @@ impl KnownConfiguration {
         };
         *self = Self::load(config.initial().clone(), action)?;
         Ok(true)
+    }
+
+    /// A controller has a dispatcher's identifier, so the replicas would revoke it as one.
+    pub fn check_action(&self, action: &Action) -> Result<()> {
+        if let &Action::RevokeKeys(DeviceArgument::Dispatcher { index }) = action
+            && let Some(device) = (self.config.roster).get_device_id(DeviceClass::Dispatcher(index))
+        {
+            ensure!(
+                self.config.find_controller_block(device).is_none(),
+                "dispatcher={index} is a switch controller, so no command was sent: use `revoke-keys controller BLOCK`"
+            );
+        }
+        Ok(())
     }
 
     pub fn get_config(&self) -> &ClusterConfig {
@@ -242,8 +255,4 @@ impl KnownConfiguration {
             ));
         }
     }
-}
-
-fn is_complete(change: &PublishedChange) -> bool {
-    change.layout.is_some() && change.roles.is_some()
 }

@@ -122,7 +122,7 @@ fn execute_plan(
         (Plan::Impose(order), Action::Stop(area)) => {
             order.impose_stop(session, progress, known, &area.selection)
         }
-        (Plan::Impose(order), _) => order.impose(session, progress),
+        (Plan::Impose(order), _) => order.impose(session, progress, known, action.to_selection()),
         (Plan::Send(commands), _) => {
             (commands.iter().cloned()).try_for_each(|command| send_with_details(session, command))
         }

@@ -180,6 +180,7 @@ fn connect_and_plan(
     started_us: Micros,
 ) -> Result<(Console, Plan)> {
     let action = &arguments.action;
+    known.check_action(action)?;
     let local_plan = action.create_plan(known.get_layout());
     let console = (arguments.console).connect_backdated(known.get_config(), started_us);
     let mut console = match (console, &local_plan) {

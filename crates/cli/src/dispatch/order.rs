@@ -39,7 +39,7 @@ pub struct Progress {
     pub missing_count: usize,
     /// Whether the area may have blocks that the console's layout lacks.
     pub is_area_unconfirmed: bool,
-    /// Whether an identifier has a stop that may be this order's, in another layout.
+    /// Whether an identifier has a restriction that may be this order's, in another layout.
     pub has_ambiguous_id: bool,
     /// The identifier that refused a part, and its owner, if that is another dispatcher.
     pub foreign_restriction: Option<(RestrictionId, DispatcherId)>,
@@ -71,10 +71,29 @@ impl Progress {
 }
 
 impl Order {
-    /// Imposes the restrictions until one is refused.
-    pub fn impose(&self, session: &mut Session, progress: &mut Progress) -> Result<()> {
-        let blocks = get_restricted_blocks(&self.restriction);
-        self.impose_parts(session, progress, blocks).map(drop)
+    /// Imposes the restrictions until one is refused. `selection` is absent if they have no blocks.
+    pub fn impose(
+        &self,
+        session: &mut Session,
+        progress: &mut Progress,
+        known: &mut KnownConfiguration,
+        selection: Option<Selection>,
+    ) -> Result<()> {
+        let mut blocks = get_restricted_blocks(&self.restriction).to_vec();
+        while !self.impose_parts(session, progress, &blocks)?
+            && let Some(selection) = &selection
+            && self.adopt_earlier_part(session, progress, known, selection)?
+        {
+            let covered_blocks = read_covered_blocks(session, &progress.ids)?;
+            let layout = known.get_layout().expect("a selection loads the layout");
+            blocks = selection.list_matches(layout);
+            blocks.retain(|it| !covered_blocks.contains(it));
+            progress.missing_count = 0;
+            if blocks.is_empty() {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Stops the blocks that the console knows before it asks for anything, so that no download
@@ -93,7 +112,7 @@ impl Order {
         let first_layout = known.clone_layout().expect("a stop loads the layout");
         while match self.impose_parts(session, progress, &blocks)? {
             true => known.update_layout(&mut session.console)?,
-            false => self.adopt_earlier_stop(session, progress, known, selection)?,
+            false => self.adopt_earlier_part(session, progress, known, selection)?,
         } {
             let layout = known
                 .get_layout()
@@ -131,9 +150,9 @@ impl Order {
         Ok(())
     }
 
-    /// Counts the stop whose identifier refused the last part as the order's, if the changes have
+    /// Counts the restriction whose identifier refused the last part as the order's, if the changes have
     /// made it of that part, as this or another layout of the cluster has it. Returns whether it did.
-    fn adopt_earlier_stop(
+    fn adopt_earlier_part(
         &self,
         session: &mut Session,
         progress: &mut Progress,
@@ -156,14 +175,16 @@ impl Order {
         let id = *id;
         let mut parts = BTreeSet::from([get_restricted_blocks(restriction).to_vec()]);
         progress.has_ambiguous_id = true;
-        let Some((_, Restriction::StopBlocks { mut blocks })) = read_restriction(session, id)?
-        else {
+        let stored = read_restriction(session, id)?;
+        let is_same_kind = |it: &Restriction| *it == self.create_part(get_restricted_blocks(it));
+        let Some((summary, stored)) = stored.filter(|it| is_same_kind(&it.1)) else {
             progress.has_ambiguous_id = false;
             return Ok(false);
         };
+        let mut blocks = get_restricted_blocks(&stored).to_vec();
         known.update_layout(&mut session.console)?;
         let initial_layout = known.get_config().initial().load_layout()?;
-        let layout = known.get_layout().expect("a stop loads the layout");
+        let layout = known.get_layout().expect("a selection loads the layout");
         let successions = known.list_successions()?;
         let is_retired = |block| layout.is_retired(block);
         let count_successors =
@@ -182,6 +203,11 @@ impl Order {
         if is_adopted {
             progress.ids.push(id);
             progress.missing_count -= 1;
+            if summary.kind == RestrictionKind::Closure
+                && let Some(exchange) = session.exchanges.last_mut()
+            {
+                (exchange.earlier_closure, exchange.stored_blocks) = (Some(summary), Some(blocks));
+            }
         }
         Ok(is_adopted)
     }
@@ -355,13 +381,14 @@ fn read_restriction(
     )
 }
 
-/// Returns the blocks that the replicas have stored for the stops `ids`, and adds them to their exchanges.
+/// Returns the blocks that the replicas have stored for `ids`, and adds them to their exchanges.
 fn read_covered_blocks(session: &mut Session, ids: &[RestrictionId]) -> Result<BTreeSet<BlockId>> {
     let mut covered_blocks = BTreeSet::new();
     for &id in ids {
-        let Some((_, Restriction::StopBlocks { blocks })) = read_restriction(session, id)? else {
+        let Some((_, restriction)) = read_restriction(session, id)? else {
             continue;
         };
+        let blocks = get_restricted_blocks(&restriction).to_vec();
         covered_blocks.extend(&blocks);
         let is_imposition = |it: &&mut Exchange| matches!(it.reply, CommandReply::Imposed(summary) | CommandReply::PartlyImposed { summary, .. } if summary.id == id);
         if let Some(exchange) = session.exchanges.iter_mut().find(is_imposition) {

@@ -207,6 +207,20 @@ impl Report<'_> {
                     .to_owned(),
             ]
             }
+            CommandReply::Applied
+                if matches!(
+                    exchange.command,
+                    Command::ClampSwitch {
+                        position_index: Some(_),
+                        ..
+                    }
+                ) =>
+            {
+                vec![
+                    format!("Applied: {command}."),
+                    "The clamp ends if the switch is detected in another position: check `show-switches`.".to_owned(),
+                ]
+            }
             CommandReply::Applied => vec![format!("Applied: {command}.")],
             CommandReply::KeysRevoked { device } => {
                 let mut lines = vec![

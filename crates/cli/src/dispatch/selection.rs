@@ -66,6 +66,10 @@ impl Selection {
         !self.route.is_empty()
     }
 
+    pub fn has_rectangles(&self) -> bool {
+        !self.rectangle.is_empty()
+    }
+
     /// Whether a change can add blocks to the selection in any area.
     pub fn has_patterns(&self) -> bool {
         !self.prefix.is_empty() || !self.rectangle.is_empty()

@@ -12,7 +12,7 @@ pub struct Exchange {
     pub command: Command,
     pub reply: CommandReply,
     pub certificate: AnswerCertificate,
-    /// The blocks of an imposed stop, if the console's layout was outdated when it was sent.
+    /// The blocks that the replicas have stored, if a change may have made them differ from the command's.
     pub stored_blocks: Option<Vec<BlockId>>,
     /// The closure that refused the command, if it counts as that part of the order.
     pub earlier_closure: Option<RestrictionSummary>,

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use vumara_authority::TrainId;
 use vumara_client::{NetworkRequest, NetworkServiceConfig, NetworkTrainClient};
 use vumara_config::ClusterDirectory;
@@ -116,6 +116,45 @@ fn two_running_clusters_gain_a_border_by_changes() {
     train.route = network.build_path(0..=4);
     run_to_ends(&network, std::slice::from_mut(&mut train));
     train.wait_for_holdings(&network, &[0, 1]);
+}
+
+#[test]
+fn confirmation_checks_against_the_current_layouts_of_other_areas() {
+    let mut network = RunningNetwork::start(&create_line(&[0, 1]), 1);
+    let directory = network.directory.path().to_owned();
+    for area in 0..2 {
+        let options = format!("--cluster area-{area} --output {area}.json");
+        run_command(&network, &format!("change export-layout {options}"));
+        let file = directory.join(format!("{area}.json"));
+        let mut layout: Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+        let ends = [0, 1].map(|it| json!({"name": format!("s{it}"), "x_m": 400 * it, "y_m": 50}));
+        layout["boundaries"].as_array_mut().unwrap().extend(ends);
+        let block =
+            json!({"name": format!("Siding-{area}"), "length_m": 400, "links": [["s0", "s1"]]});
+        layout["blocks"].as_array_mut().unwrap().push(block);
+        fs::write(&file, layout.to_string()).unwrap();
+    }
+    apply_change(&network, 1, "--layout 1.json", "");
+    let changes_file = directory.join("area-1/changes.bin");
+    fs::remove_file(&changes_file).unwrap();
+    run_command(
+        &network,
+        "change prepare --cluster area-0 --layout 0.json --output 0.change",
+    );
+    let confirmation = "change confirm 0.change --cluster area-0 --timeout-s";
+    let text = run_command(&network, &format!("{confirmation} 60"));
+    assert!(
+        text.contains(r#""Siding-0" of area "area-0" lies on ["Siding-1"]"#),
+        "{text}"
+    );
+
+    fs::remove_file(&changes_file).unwrap();
+    network.kill_area(1);
+    let text = run_command(&network, &format!("{confirmation} 5"));
+    assert!(
+        text.contains(r#"layout of area "area-1" is unknown"#),
+        "{text}"
+    );
 }
 
 #[test]

@@ -4,16 +4,18 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use vumara_authority::{BlockId, Restriction, RestrictionId};
 use vumara_client::AreaStatus::*;
-use vumara_layout::{AreaId, NetworkBlock, NetworkRoute};
+use vumara_launcher::PortReservations;
+use vumara_layout::{AreaId, Layout, NetworkBlock, NetworkRoute};
+use vumara_server::initialize_network;
 
 use crate::changes::{apply_change, run_command};
 use crate::console::{Console, find_pasted_arguments};
 use crate::dispatcher::{create_dispatcher, list_statuses};
-use crate::network::{RunningNetwork, create_line};
-use crate::support::{BINARY, TIMEOUT, wait_until};
+use crate::network::{RunningNetwork, create_line, create_options, divide_blocks};
+use crate::support::{BINARY, TIMEOUT, run_vumara, wait_until};
 use crate::train::Train;
 
 const ID: RestrictionId = RestrictionId(7);
@@ -165,4 +167,24 @@ fn console_reaches_all_areas_and_names_the_cause_of_an_error() {
         text.contains("may be a guest in area-1") && !text.contains("area-2"),
         "{text}"
     );
+}
+
+#[test]
+fn rectangle_names_the_origin_that_replaces_a_damaged_one() {
+    let (directory, mut ports) = (tempfile::tempdir().unwrap(), PortReservations::default());
+    let partition = divide_blocks(&create_line(&[0, 1]));
+    initialize_network(directory.path(), &partition, |_, layout| {
+        let file = directory.path().join("area.json");
+        layout.save(&file).unwrap();
+        let mut document: Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+        fs::remove_file(file).unwrap();
+        document["origin"] = json!({"longitude": 7.0, "latitude": 51.0});
+        let layout = Layout::from_bytes(document.to_string().as_bytes()).unwrap();
+        Ok(create_options(layout.into(), 1, &mut ports))
+    })
+    .unwrap();
+    fs::write(directory.path().join("area-0/layout.bin"), "damaged").unwrap();
+    let line = "dispatch --cluster=. --area=area-1 --timeout-s=1 stop --rectangle=0,-9,9000,9";
+    let text = String::from_utf8(run_vumara(directory.path(), line.split(' ')).stdout).unwrap();
+    assert!(text.contains("refers to the origin of area-1"), "{text}");
 }

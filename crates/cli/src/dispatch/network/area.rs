@@ -264,7 +264,8 @@ impl AreaConsole<'_, '_> {
 
     /// Executes `action` as in a single cluster, and makes its result the area's.
     pub fn execute_action(&mut self, action: &Action) {
-        let plan = action.create_plan(self.known.get_layout());
+        let plan = (self.known.check_action(action))
+            .and_then(|()| action.create_plan(self.known.get_layout()));
         self.report.has_invalid_arguments = plan.is_err();
         match plan {
             Ok(plan) => self.execute_plan(action, plan),

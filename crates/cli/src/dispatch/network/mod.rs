@@ -33,6 +33,7 @@ use super::action::{Action, DeviceArgument, check_serial_count};
 use super::order::RANDOM_IDS;
 use super::selection::{AreaScope, Selection};
 use super::{Arguments, check_print_result, format_json};
+use crate::console::Status;
 
 /// What the areas' threads share.
 struct NetworkOrder<'a> {
@@ -60,6 +61,8 @@ pub fn run(
         Some(selection) => select_in_areas(listing, selection, &areas)?,
         None => areas.iter().map(|_| None).collect(),
     };
+    let origin_warning = (selection.as_ref().filter(|it| it.has_rectangles()))
+        .and_then(|_| describe_unknown_origin(&areas));
     areas.retain(|it| arguments.area.is_empty() || arguments.area.contains(&it.entry.name));
     check_arguments(arguments, listing, &areas)?;
     let mut tasks = Vec::from_iter(areas.into_iter().map(|files| {
@@ -107,6 +110,10 @@ pub fn run(
     }
     let mut summary = Summary::new(listing, arguments, &order.action, &mut reports);
     summary.lines.extend(lift_refusal);
+    if let Some(warning) = origin_warning {
+        summary.status = summary.status.max(Status::Unknown);
+        summary.lines.push(warning);
+    }
     print_text(match arguments.json {
         true => format_json(&summary.to_json(&reports))?,
         false => (summary.lines.iter())
@@ -221,6 +228,19 @@ fn check_arguments(
         _ => {}
     }
     Ok(())
+}
+
+/// Rectangles refer to the first origin, which an area with damaged files may have.
+fn describe_unknown_origin(areas: &[AreaFiles<'_>]) -> Option<String> {
+    let has_origin = |it: &AreaFiles<'_>| {
+        (it.known.as_ref()).is_ok_and(|known| known.get_layout().is_some_and(|it| it.has_origin()))
+    };
+    let index = areas.iter().position(has_origin)?;
+    let damaged = areas[..index].iter().find(|it| it.known.is_err())?;
+    Some(format!(
+        "INCOMPLETE: the files of {} are damaged, so --rectangle refers to the origin of {}. Check the selected blocks.",
+        damaged.entry.name, areas[index].entry.name
+    ))
 }
 
 /// Applies `selection` to each area's stored layout.
