@@ -40,6 +40,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [network-console](network-console.md): what an order to several areas reaches, and what its output may claim.
 - [area-layouts](area-layouts.md): dividing a layout into areas, and the files of a network.
 - [layout-model](layout-model.md): how track is modelled and stored.
+- [duplicate-track](duplicate-track.md): which drawings count as one track, and which copies no check can find.
 - [layout-successions](layout-successions.md): how a change states which blocks replace which.
 - [layout-version-4](layout-version-4.md): curves, line speeds, switches and borders.
 

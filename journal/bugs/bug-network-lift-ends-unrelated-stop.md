@@ -1,0 +1,9 @@
+# A network's `lift` ended another order with the same identifier
+
+- **Found by:** A model tester.
+- **Symptom:** `stop B4 --id 7`, `close B1 --id 7` and `lift 7` ended both, with status 0. The blocks were in different areas.
+- **Cause:** An order goes only to the areas of its blocks, so none refuses the identifier. A `lift` went to all.
+- **Fix:** A `lift` without areas' serials first reads every area. It ends nothing unless all answer and agree on kind and reason, and then prints each restriction's own `lift`.
+  A library that has imposed the order lifts only that kind, and waits for no area.
+- **Test:** `lift_ends_no_other_order_with_its_identifier` in `crates/cli/tests/crossing/orders.rs`, and `python/tests/test_network_dispatcher.py`.
+- **Cost:** One more round trip. While an area is down, such a `lift` needs `--serial` or `--area`. Two orders of one kind and reason with one identifier still count as parts of one.

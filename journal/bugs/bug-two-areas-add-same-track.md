@@ -1,0 +1,9 @@
+# Two areas added the same track
+
+- **Found by:** A model tester.
+- **Symptom:** Each area's consoles had their own copy of the public files. Both added a siding at one position, without a warning.
+- **Cause:** A change was checked against the stored layouts of the other areas.
+- **Fix:** `confirm` asks 5 replicas of each other area for its newest link, downloads a newer layout as a guest, and refuses if it can do neither. It checks again once the change is published, so of
+  two concurrent changes at least one console warns. Areas exchange no messages, so nothing can prevent those.
+- **Test:** `confirmation_checks_against_the_current_layouts_of_other_areas` in `crates/cli/tests/crossing/changes.rs`.
+- **Cost:** While an area is down, a layout change elsewhere needs its `--neighbour-layout`.
