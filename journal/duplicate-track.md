@@ -10,7 +10,7 @@ Real layouts have separate blocks that are drawn close, so each stricter rule wa
 | Rule | Pairs in Cologne | Result |
 |---|---|---|
 | Within 0.95 m for over 0.5 m | 43, up to 36 m long | Kept for a change, where a statement overrides it. A network has no statements, so it would refuse real partitions. |
-| Within 0.95 m for over 50 m, or parallel (1:200) for over 5 m | 0 | Chosen for networks |
+| Within 0.95 m for over 50 m, or parallel (1:200) for over 5 m | 0 | Chosen for networks, but only between imports or at a track end. The generator's lines cross at any angle, and share up to 220 m: the plain rule refused 3 of 3 generated layouts of 60,000 blocks in 256 areas. |
 | Within 2.5 m for over 0.5 m | about 1,450 | Rejected: most legs of switches |
 | Within 2.5 m and parallel for over 50 m | 0 | Added for changes. Not for networks, since a generated layout of 6,000 blocks has one such pair. |
 

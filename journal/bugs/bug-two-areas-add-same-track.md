@@ -5,5 +5,6 @@
 - **Cause:** A change was checked against the stored layouts of the other areas.
 - **Fix:** `confirm` asks 5 replicas of each other area for its newest link, downloads a newer layout as a guest, and refuses if it can do neither. It checks again once the change is published, so of
   two concurrent changes at least one console warns. Areas exchange no messages, so nothing can prevent those.
+  With `--neighbour-layout`, the change must also share no track with that area's stored layout, which two changes that moved a border did.
 - **Test:** `confirmation_checks_against_the_current_layouts_of_other_areas` in `crates/cli/tests/crossing/changes.rs`.
 - **Cost:** While an area is down, a layout change elsewhere needs its `--neighbour-layout`.

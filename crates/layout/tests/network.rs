@@ -445,6 +445,34 @@ fn shallow_flyover_is_no_shared_track_but_an_imprecise_copy_is() {
 }
 
 #[test]
+fn lines_that_continue_beyond_a_shared_stretch_count_only_in_imports() {
+    for (origin, expected) in [
+        (Value::Null, true),
+        (json!({"longitude": 7, "latitude": 51}), false),
+    ] {
+        let create_line = |number: u8, points: [[i32; 2]; 4]| {
+            let boundaries = Value::from_iter((0..).zip(points).map(
+                |(index, [x_m, y_m])| json!({"name": format!("{index}"), "x_m": x_m, "y_m": y_m}),
+            ));
+            let blocks = Value::from_iter((0..3).map(|it| {
+                let link = [it, it + 1].map(|it| it.to_string());
+                json!({"name": format!("{number}-{it}"), "length_m": 500, "links": [link]})
+            }));
+            let file = json!({"format": "vumara-layout", "version": 4, "origin": origin, "boundaries": boundaries, "blocks": blocks});
+            Area {
+                layout: Arc::new(Layout::from_bytes(file.to_string().as_bytes()).unwrap()),
+                ..create_area(number, &[("B", 0, 1)], &[])
+            }
+        };
+        let areas = vec![
+            create_line(1, [[0, 400], [0, 0], [400, 0], [400, 400]]),
+            create_line(2, [[200, -400], [200, 0], [600, 0], [600, -400]]),
+        ];
+        assert_eq!(Network::new(areas).unwrap().check().is_ok(), expected);
+    }
+}
+
+#[test]
 fn through_lines_give_paths_across_three_areas_without_reversing() {
     for sensor_count in (1400..6000).step_by(97) {
         let layout = generate_through_layout(&create_config(sensor_count)).unwrap();

@@ -136,6 +136,11 @@ impl Arguments {
         let own_area = (config.find_cluster(cluster.cluster_id))
             .with_context(|| format!("{path}: no area has cluster_id={}", cluster.cluster_id))?;
         let mut network = config.load_network()?.with_layout(own_area, layout);
+        if !self.neighbour_layout.is_empty() {
+            network.check_ownership().with_context(|| {
+                format!("the layout does not fit {path} until the other area has changed")
+            })?;
+        }
         for (name, file) in &self.neighbour_layout {
             let area =
                 (network.find_area(name).filter(|&area| area != own_area)).with_context(|| {

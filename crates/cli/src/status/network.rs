@@ -20,6 +20,7 @@ struct AreaSummary<'a> {
 
 /// Fails, after printing, if any area's fault margin is negative.
 pub(super) fn run(network: NetworkConfig, timeout: Duration, prints_json: bool) -> Result<()> {
+    _ = vumara_service::raise_open_file_limit();
     // A dead area takes the whole timeout, so all are asked at once.
     let threads = Vec::from_iter(
         (network.clusters.into_iter())

@@ -148,6 +148,11 @@ fn confirmation_checks_against_the_current_layouts_of_other_areas() {
         "{text}"
     );
 
+    // Track cannot pass between areas by two changes, since both would have it in between.
+    let neighbour = "--neighbour-layout area-1=area-1/layout.bin";
+    let text = run_command(&network, &format!("{confirmation} 60 {neighbour}"));
+    assert!(text.contains("until the other area has changed"), "{text}");
+
     fs::remove_file(&changes_file).unwrap();
     network.kill_area(1);
     let text = run_command(&network, &format!("{confirmation} 5"));

@@ -2,9 +2,10 @@
 //! track independently.
 //!
 //! A border's two positions must be within 1 m. No two blocks may have one name, and no block may
-//! lie on track of another area: entirely, for over 50 m, or in parallel for over 5 m. Layouts with
-//! an `origin` are converted to that of the first. Nominal and schematic positions are not compared.
-//! Up to 20 defects are named.
+//! lie entirely on track of another area. Nor may it share over 50 m, or over 5 m in parallel, if
+//! either block has a track end or both layouts are imports: generated lines cross at any angle.
+//! Layouts with an `origin` are converted to that of the first. Nominal and schematic positions are
+//! not compared. Up to 20 defects are named.
 
 use std::borrow::Cow;
 use std::collections::HashMap;
@@ -51,9 +52,18 @@ impl Network {
     /// Checks that every border pairs up at one position, and that no block has the name or the
     /// course of track in another area.
     pub fn check(&self) -> Result<(), NetworkError> {
+        self.check_track(self.list_unpaired_borders())
+    }
+
+    /// Like [`Self::check`], but accepts borders that do not pair up, as between two areas' changes.
+    pub fn check_ownership(&self) -> Result<(), NetworkError> {
+        self.check_track(Vec::new())
+    }
+
+    fn check_track(&self, border_defects: Vec<String>) -> Result<(), NetworkError> {
         let layouts = self.align_layouts()?;
         let mut defects = self.list_shared_names();
-        defects.extend(self.list_unpaired_borders());
+        defects.extend(border_defects);
         defects.extend(self.list_displaced_borders(&layouts));
         defects.extend(self.list_overlapping_blocks(&layouts));
         match defects.is_empty() {
@@ -117,6 +127,17 @@ impl Network {
         self.borders.iter().filter_map(describe_offset).collect()
     }
 
+    fn has_track_end(&self, area: AreaId, block: BlockId) -> bool {
+        let layout = self.area_layout(area);
+        (layout
+            .block_segments(block)
+            .map(|it| layout.segment_exit(it)))
+        .any(|exit| {
+            layout.entered_block(exit).is_none()
+                && !self.continuations.contains_key(&(area, exit.number()))
+        })
+    }
+
     fn list_overlapping_blocks(&self, layouts: &[Cow<'_, Layout>]) -> Vec<String> {
         let shapes = Vec::from_iter(layouts.iter().map(|layout| list_shapes(layout)));
         let mut defects = Vec::new();
@@ -124,11 +145,18 @@ impl Network {
             let drawing = Drawing::new(shapes[other.index()].iter().map(|it| (&it.0, &it.1)));
             let other_layout = self.area_layout(other);
             for area in self.area_ids().filter(|&area: &AreaId| area != other) {
-                for (_, shape) in &shapes[area.index()] {
+                let are_imports = other_layout.is_import() && self.area_layout(area).is_import();
+                for (block, shape) in &shapes[area.index()] {
                     let overlap = drawing.compute_overlap(&shape.lines);
                     let blocks = match overlap.is_total || overlap.blocks.is_empty() {
                         true => overlap.blocks,
-                        false => drawing.list_shared_blocks(&shape.lines),
+                        false => {
+                            let mut blocks = drawing.list_shared_blocks(&shape.lines);
+                            if !are_imports && !self.has_track_end(area, *block) {
+                                blocks.retain(|&it| self.has_track_end(other, it));
+                            }
+                            blocks
+                        }
                     };
                     // `list_shared_names` reports a block with a namesake.
                     if !blocks.is_empty() && other_layout.find_block(&shape.name).is_none() {
