@@ -77,8 +77,7 @@ pub fn encode_metrics(
             switches.clamped_count,
         ),
     ];
-    // A default of 0 while the threads start would make every retained gap look new.
-    for (name, help, value) in gauges.into_iter().filter(|_| !status.sources.is_empty()) {
+    for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));
     }
     if let Some(margin) = fault_margin {
@@ -92,31 +91,4 @@ pub fn encode_metrics(
     prometheus_client::encoding::text::encode(&mut text, &registry)
         .expect("writing to a String cannot fail");
     text
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_log_has_no_gauges_until_the_follower_has_published_its_status() {
-        let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1");
-        let config = ClusterConfig::load(directory.as_ref()).unwrap();
-        let has_gaps = |source_count| {
-            let sources = vec![Default::default(); source_count];
-            let status = FollowerStatus {
-                sources,
-                ..FollowerStatus::default()
-            };
-            encode_metrics(
-                &config,
-                &status,
-                Default::default(),
-                Default::default(),
-                None,
-            )
-            .contains("vumara_observer_gaps 0")
-        };
-        assert_eq!([0, 7].map(has_gaps), [false, true]);
-    }
 }

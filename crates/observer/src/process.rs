@@ -32,9 +32,10 @@ pub fn run_observer(
 ) -> Result<()> {
     let create_dashboard = |file_config: &ClusterConfig, previous: Option<&Dashboard>| {
         let config = load_newest_config(file_config, &options.log_directory)?;
-        Dashboard::new(&config, options, previous).map(Arc::new)
+        let dashboard = Arc::new(Dashboard::new(&config, options, previous)?);
+        open_follower(&dashboard, options).map(|follower| (dashboard, follower))
     };
-    let mut dashboard = create_dashboard(&file_config, None)?;
+    let (mut dashboard, mut follower) = create_dashboard(&file_config, None)?;
     let served = Arc::new(Mutex::new(dashboard.clone()));
     let server_stop = Shutdown::default();
     let mut server = ThreadGroup::new(server_stop.clone());
@@ -44,7 +45,7 @@ pub fn run_observer(
     loop {
         let stop = Shutdown::default();
         let config = dashboard.config.clone();
-        let threads = start_threads(dashboard.clone(), options, stop.clone())?;
+        let threads = start_threads(dashboard.clone(), follower, options, stop.clone())?;
         let (mut checked_at, mut last_end) = (Instant::now(), None);
         while !is_ending() && !stop.is_requested() {
             thread::sleep(SHUTDOWN_POLL_INTERVAL);
@@ -79,22 +80,31 @@ pub fn run_observer(
             server_stop.request();
             return server.join_threads();
         }
-        dashboard = create_dashboard(&file_config, Some(&dashboard))?;
+        (dashboard, follower) = create_dashboard(&file_config, Some(&dashboard))?;
         *served.lock() = dashboard.clone();
     }
 }
 
-fn start_threads(
-    dashboard: Arc<Dashboard>,
-    options: &ObserverOptions,
-    stop: Shutdown,
-) -> Result<ThreadGroup> {
+/// Publishes the log's position before `dashboard` is served. A scrape of 0 gaps would make every
+/// retained gap look new.
+fn open_follower(dashboard: &Dashboard, options: &ObserverOptions) -> Result<Follower> {
     let config = &dashboard.config;
     let log = LogWriter::open(&options.log_directory, config, options.retention)?;
     store_changes(config, &options.log_directory)?;
     copy_statements(config, &options.log_directory)?;
     tracing::info!(epoch = config.epoch, height = log.last_batch().height, log = %options.log_directory.display(), "following the cluster");
     let follower = Follower::new(config, &options.keys, log)?;
+    *dashboard.follower.lock() = follower.get_status();
+    Ok(follower)
+}
+
+fn start_threads(
+    dashboard: Arc<Dashboard>,
+    follower: Follower,
+    options: &ObserverOptions,
+    stop: Shutdown,
+) -> Result<ThreadGroup> {
+    let config = &dashboard.config;
     let mut threads = ThreadGroup::new(stop);
     let shared = Arc::clone(&dashboard);
     threads.spawn_thread("follower", move |stop| follower.run(&shared.follower, stop))?;

@@ -89,16 +89,20 @@ impl Follower {
         })
     }
 
+    pub fn get_status(&self) -> FollowerStatus {
+        FollowerStatus {
+            height: self.log.last_batch().height,
+            log: self.log.position().clone(),
+            sources: self.sources.list_statuses(),
+        }
+    }
+
     /// Fails only if the log cannot be written.
     pub fn run(mut self, status: &Mutex<FollowerStatus>, shutdown: &Shutdown) -> Result<()> {
         // The observer may have stopped before it stored the links in its newest records.
         self.keys = self.log.read_keys()?;
         while !shutdown.is_requested() {
-            *status.lock() = FollowerStatus {
-                height: self.log.last_batch().height,
-                log: self.log.position().clone(),
-                sources: self.sources.list_statuses(),
-            };
+            *status.lock() = self.get_status();
             if self.log.position().fork.is_some() {
                 std::thread::sleep(POLL_INTERVAL);
             } else if self.log.is_waiting_for_space() {

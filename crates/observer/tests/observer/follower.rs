@@ -81,6 +81,18 @@ fn starts_from_a_certified_checkpoint_resumes_and_reports_a_gap() {
 }
 
 #[test]
+fn the_first_scrape_has_the_height_and_gaps_of_the_log() {
+    let script = start_replicas([Correct; 7]);
+    drop(script.read().chain.write_log(&[(4, 8), (15, LAST_HEIGHT)]));
+    let observer = Observer::start(&script);
+    let metrics = observer.send_request("GET /metrics", "localhost");
+    for expected in ["vumara_observer_gaps 1\n", "vumara_observer_height 30\n"] {
+        assert!(metrics.contains(expected), "{metrics}");
+    }
+    observer.stop();
+}
+
+#[test]
 fn abandons_a_pruned_snapshot_for_a_current_one() {
     let script = start_replicas([Correct; 7]);
     script.write().retained_height = 2;
