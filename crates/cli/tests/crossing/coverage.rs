@@ -91,8 +91,10 @@ fn train_at_a_border_is_stopped_beyond_it_or_reported() {
 
     west[0].run_text("reinstate 1", 4);
     west[1].run_text("reinstate 1", 0);
-    train.marks = 0b100;
-    train.wait_for_permission_end(Some(3));
+    train.marks = 0b1000;
+    train.wait_for_permission_end(Some(4));
+    // A stop ahead does not keep the train's front out of B5.
+    assert!(west[0].run_text("stop B4 B6", 0).contains(warning));
     assert!(!west[0].run_text("stop B4 B5", 0).contains("NOT COVERED"));
 }
 

@@ -6,13 +6,22 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use vumara_authority::{BlockId, Command, CommandReply, Layout, SegmentId, TrainId};
 use vumara_client::AreaStatus;
-use vumara_layout::BoundaryId;
+use vumara_layout::{Border, BoundaryId};
 use vumara_observer::audit::get_restricted_blocks;
 
 use super::NetworkOrder;
 use super::area::{AreaConsole, AreaTask};
 use crate::dispatch::action::Action;
 use crate::dispatch::blocks::list_held_blocks;
+
+/// A restricted train that holds a block at `border`.
+pub struct BorderTrain {
+    pub train: TrainId,
+    pub border: Border,
+    /// Whether the order restricts that block. Only then does it apply from the moment at which the
+    /// train's front enters the area there.
+    pub is_border_block_restricted: bool,
+}
 
 impl AreaTask<'_> {
     /// Sets the report's `border_trains`. The order is in effect in `applied_clusters`.
@@ -32,10 +41,7 @@ impl AreaTask<'_> {
 }
 
 impl AreaConsole<'_, '_> {
-    fn list_border_trains(
-        &mut self,
-        applied_clusters: &[[u8; 16]],
-    ) -> Result<Vec<(TrainId, [u8; 16])>> {
+    fn list_border_trains(&mut self, applied_clusters: &[[u8; 16]]) -> Result<Vec<BorderTrain>> {
         let restricted_blocks = match self.order.action {
             Action::StopAll(_) => None,
             _ => Some(self.read_restricted_blocks()?),
@@ -74,8 +80,17 @@ impl AreaConsole<'_, '_> {
                     .is_none_or(|all| all.contains(it))
             };
             if list_held_blocks(layout, record).iter().any(is_restricted) {
-                let clusters = list_adjoining_clusters(layout, &record.path).into_iter();
-                trains.extend(clusters.filter(is_open).map(|it| (train, it)));
+                for (block, border) in list_borders(layout, &record.path) {
+                    trains.extend(is_open(&border.cluster_id).then(|| {
+                        BorderTrain {
+                            train,
+                            border: border.clone(),
+                            is_border_block_restricted: restricted_blocks
+                                .as_ref()
+                                .is_none_or(|it| it.contains(&block)),
+                        }
+                    }));
+                }
             }
         }
         Ok(trains)
@@ -94,10 +109,10 @@ impl AreaConsole<'_, '_> {
     }
 }
 
-/// Includes those behind the path, since the train may have reversed.
-fn list_adjoining_clusters(layout: &Layout, path: &[SegmentId]) -> BTreeSet<[u8; 16]> {
+/// Returns the borders of `path` with their blocks, also behind it, since the train may have reversed.
+fn list_borders<'a>(layout: &'a Layout, path: &[SegmentId]) -> Vec<(BlockId, &'a Border)> {
     (path.iter())
-        .flat_map(|&it| [layout.segment_entry(it), layout.segment_exit(it)])
-        .filter_map(|it| Some(layout.boundary_border(it)?.cluster_id))
+        .flat_map(|&it| [layout.segment_entry(it), layout.segment_exit(it)].map(|end| (it, end)))
+        .filter_map(|(it, end)| Some((layout.segment_block(it), layout.boundary_border(end)?)))
         .collect()
 }

@@ -5,14 +5,13 @@ use std::mem;
 use std::sync::Arc;
 
 use serde_json::{Value, json};
-use vumara_authority::{
-    DispatcherId, RestrictionDetails, RestrictionId, Serial, TrainDetails, TrainId,
-};
+use vumara_authority::{DispatcherId, RestrictionDetails, RestrictionId, Serial, TrainDetails};
 use vumara_client::AreaStatus;
 use vumara_config::AreaEntry;
 use vumara_layout::{Layout, escape_invisible};
 use vumara_protocol::AnswerCertificate;
 
+use super::borders::BorderTrain;
 use super::files::AreaFiles;
 use crate::dispatch::blocks::list_held_blocks;
 
@@ -52,9 +51,8 @@ pub struct AreaReport<'a> {
     pub certificates: Vec<AnswerCertificate>,
     /// What a `lift` without serials would end here.
     pub lift_candidates: Vec<RestrictionDetails>,
-    /// The restricted trains whose held path ends at a border, each with the cluster beyond it.
-    /// An error if they cannot be read.
-    pub border_trains: Result<Vec<(TrainId, [u8; 16])>, String>,
+    /// The restricted trains whose held path ends at a border. An error if they cannot be read.
+    pub border_trains: Result<Vec<BorderTrain>, String>,
     /// The newest layout that the order has loaded.
     pub layout: Option<Arc<Layout>>,
     /// Whether `error` is about the arguments, so that a repetition cannot succeed.

@@ -7,6 +7,7 @@ use vumara_client::{AreaStatus, Holding, is_train_confined};
 use vumara_config::NetworkListing;
 use vumara_protocol::ClusterId;
 
+use super::borders::BorderTrain;
 use super::replacement::Replacement;
 use super::report::AreaReport;
 use crate::console::Status;
@@ -207,14 +208,16 @@ impl Summary {
         self.is_train_covered = Some(is_covered);
     }
 
-    /// A train whose path ends at a border is covered only if the order applies to it beyond that too.
+    /// A train whose path ends at a border is covered only if the order also restricts the block that
+    /// it holds beyond that.
     fn add_border_trains(&mut self, listing: &NetworkListing, reports: &[AreaReport<'_>]) {
-        let is_restricted_in = |train, cluster_id| {
+        let is_restricted_beyond = |own: &&BorderTrain| {
             (reports
                 .iter()
-                .filter(|it| it.entry.cluster_id.0 == cluster_id))
+                .filter(|it| it.entry.cluster_id.0 == own.border.cluster_id))
             .flat_map(|it| it.border_trains.iter().flatten())
-            .any(|it| it.0 == train)
+            .filter(|it| it.train == own.train && it.border.name == own.border.name)
+            .any(|it| it.is_border_block_restricted)
         };
         let line_count = self.lines.len();
         for report in reports {
@@ -225,7 +228,10 @@ impl Summary {
                 ));
                 &[]
             });
-            for &(train, cluster_id) in trains.iter().filter(|it| !is_restricted_in(it.0, it.1)) {
+            let uncovered = trains.iter().filter(|it| !is_restricted_beyond(it));
+            for (train, cluster_id) in
+                BTreeSet::from_iter(uncovered.map(|it| (it.train, it.border.cluster_id)))
+            {
                 self.lines.push(format!(
                     "NOT COVERED: the front of train {index} may be in {}, where it needs no contact with {area}. To stop it: vumara dispatch stop-train {index}",
                     format_area_name(listing, cluster_id),
