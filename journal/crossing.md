@@ -64,4 +64,4 @@ in `unaffected_requests`.
 
 In seed 4,200,000,110, a stopped train reverses, and the client keeps its last block beyond the border for the stop. No request omits that block, so it stays *reached*. The application then names
 it again, after a gap. The client gives no reached block back, and the area refuses every request with `HeldBlockAfterGap`. Seed 4,200,000,156 ends in the same refusal.
-Not tried: a segment stops being reached when the application's path omits it, in `mark_stale_segments` after its check of the first segment, and likewise in Python.
+The client now keeps the block at the border, which leaves no gap. Not tried: a segment stops being reached when the application's path omits it, in `mark_stale_segments` after its check of the first segment, and likewise in Python.

@@ -13,6 +13,7 @@ from vumara.movement import (
     Accepted,
     AwaitingClear,
     Claim,
+    Deregister,
     Described,
     Detection,
     Due,
@@ -27,6 +28,8 @@ from vumara.movement import (
     Queued,
     Ready,
     Refused,
+    Register,
+    Release,
     Request,
     TrainReply,
     Wait,
@@ -35,7 +38,7 @@ from vumara.wire import InputKind, SessionOutcome
 
 PATH = [(0, 0), (0, 2), (1, 0), (1, 2), (1, 4)]
 OBSTRUCTED, DUE, QUEUED = (kind(1, Held(1)) for kind in (Obstructed, Due, Queued))
-WITHOUT_PART = [Enter((0,), 0), Enter((), 0)]
+WITHOUT_PART = [Enter((0,), 0), Release(())]
 ATTEMPT = [Enter((0, 2), 2), Enter((0, 2), 2)]
 
 
@@ -173,8 +176,8 @@ def test_failed_attempt_gives_its_blocks_back(script, cause):
         script.notify_train(0)
         script.clock.now_ms += 20_000 * (cause == "lapse")
         script.accept_request(0, stop_order=1 if cause == "stop" else None)
-    expected = Wait((0, 2), 2) if cause == "obstacle" else WITHOUT_PART[1]
-    assert script.get_requests() == [WITHOUT_PART[0], expected]
+    expected = Wait((0, 2), 2) if cause == "obstacle" else Release((), (0, 2))
+    assert script.get_requests() == [Release((0,), (2,)), expected]
     assert len(script.list_permitted()) <= 1
     if cause == "obstacle":
         script.accept_request(0)
@@ -288,7 +291,55 @@ def test_empty_path_releases_the_block_that_a_stop_would_keep(script):
     script.planner.request_path(PATH[2:], [2])
     assert script.get_requests()[0] == Enter((2,), 0)
     script.planner.request_path([], [])
-    assert script.get_requests() == [Enter((), 0)] * 2
+    assert script.get_requests() == [Deregister()] * 2
+
+
+def test_block_of_a_successful_attempt_is_not_released_as_unused(script):
+    script.obtain_path()
+    script.planner.request_path(PATH[2:], [2])
+    assert script.get_requests()[0] == Release(())
+
+
+def test_block_that_is_kept_for_a_stop_ahead_is_at_the_border(script):
+    script.obtain_path()
+    script.notify_train(1)
+    script.accept_request(1, stop_order=1)
+    script.planner.request_path(PATH[:2], [1])
+    assert script.get_requests()[1] == Enter((0,), 0)
+
+
+def test_stop_outlasts_a_deregistration_that_its_area_has_not_answered(script):
+    script.obtain_path()
+    script.notify_train(0)
+    script.accept_request(0, stop_order=1)
+    script.planner.request_path([], [])
+    script.accept_request(1)
+    script.planner.register_path(PATH[2:3])
+    script.accept_request(1)
+    assert script.list_permitted(PATH[2:3]) == []
+    script.accept_request(0, stop_order=1)
+    assert script.list_permitted(PATH[2:3]) == PATH[2:3]
+
+
+def test_deregistration_reaches_every_area_once_and_before_the_next_journey(script):
+    script.planner.request_path([], [])
+    assert script.get_requests() == [Deregister()] * 2
+    script.accept_request(0)
+    script.planner.request_path([], [])
+    assert script.get_requests() == [None, Deregister()]
+    script.planner.register_path(PATH[1:3])
+    assert script.get_requests() == [Register((2,)), Deregister()]
+    script.accept_request(1)
+    assert script.get_requests() == [Register((2,)), Register((0,))]
+    assert not script.planner.is_deregistering(1)
+
+
+@pytest.mark.parametrize(("segments", "expected"), [((), Deregister()), ((0,), None)])
+def test_restored_deregistration_is_sent_unless_the_train_holds_a_block(segments, expected):
+    script = Script([(0,), None])
+    script.planner.restore_deregistration(1)
+    script.open_session(1, segments)
+    assert script.get_requests() == [None, expected]
 
 
 def test_path_without_a_held_segment_releases_nothing(script):
@@ -326,7 +377,7 @@ def test_near_half_of_an_earlier_process_is_given_back_once_the_far_area_has_ans
 
 @pytest.mark.parametrize(
     ("far_segments", "expected"),
-    [((), [None, Move((0, 2), 0)]), ((0,), [Enter((), 0), Enter((0, 2), 2)])],
+    [((), [None, Move((0, 2), 0)]), ((0,), [Release(()), Enter((0, 2), 2)])],
 )
 def test_path_in_an_area_that_has_not_answered_releases_nothing(far_segments, expected):
     script = Script([(0, 2), None])

@@ -234,6 +234,23 @@ def test_stop_order_of_a_dead_area_applies_after_a_restart_until_its_end_is_cert
     railway.wait_for_permission(0, EASTBOUND[6:])
 
 
+def test_deregistration_of_a_new_process_ends_a_passage_in_a_dead_area_after_a_restart(railway):
+    railway.register_train(0, EASTBOUND[5:6])
+    for dispatcher in (railway.dispatchers[2], railway.gateways[2].add_dispatcher(1)):
+        dispatcher.send_command(commands.PermitPassage(0, (0,), 20, None, None))
+        railway.wait_until(lambda dispatcher=dispatcher: dispatcher.reply)
+    assert railway.execute_command(2, commands.ListPassages(0)).entries
+    railway.areas[2].kill_replicas()
+    train = railway.start_process(0)
+    train.send_move([])
+    train.wait_for_answers(TIMEOUT_S)
+    assert train.replies[1] is None or railway.list_held(0, 1) == []
+    railway.wait_until(lambda: train.replies[1] and not railway.list_held(0, 1))
+    train = railway.start_process(0)
+    railway.areas[2].start_replicas()
+    railway.wait_until(lambda: not railway.execute_command(2, commands.ListPassages(0)).entries)
+
+
 def test_documented_example(railway):
     railway.place_train(0, [(1, 6)])
     document = (REPOSITORY / "docs/clients.md").read_text()

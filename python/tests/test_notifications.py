@@ -11,7 +11,16 @@ from test_seals import MockCluster, MockSocket
 
 from vumara import EncodingError, Sensor, SensorState
 from vumara.borsh import decode_value
-from vumara.movement import Described, Detection, Move, Refused, Register, Request, TrainRemoved
+from vumara.movement import (
+    AlreadyRegistered,
+    Described,
+    Detection,
+    Move,
+    Refused,
+    Register,
+    Request,
+    TrainRemoved,
+)
 from vumara.notifications import MAX_REPETITION_BURST, REPETITION_INTERVAL_MS
 from vumara.wire import (
     CHANGED_FLAG,
@@ -260,9 +269,18 @@ def test_request_that_could_release_blocks_is_not_repeated(train, case):
         certify_input(train, outcome=SessionOutcome.SESSION_MISMATCH, session=1, height=11)
         certify_input(train, encode_reply(Described()), height=12)
     else:
-        options = {"outcome": Refused(TrainRemoved())} if case == "refused" else {}
-        certify_input(train, encode_reply(**options), height=11)
+        refusal = {"outcome": Refused(TrainRemoved()), "is_removed": True}
+        certify_input(train, encode_reply(**refusal if case == "refused" else {}), height=11)
     assert notify_device(train, 20) is None
+
+
+@pytest.mark.parametrize("method", ["send_move", "send_registration"])
+def test_refused_request_is_repeated_unchanged_while_the_train_is_permitted(train, method):
+    getattr(train, method)(PATH[:1])
+    payload = train.poll_transmission().payload
+    certify_input(train, encode_reply(Refused(AlreadyRegistered())), height=11)
+    assert train.get_permitted_path(PATH[:1])
+    assert notify_device(train, 20).payload == payload
 
 
 @pytest.mark.parametrize("is_urgent", [False, True])

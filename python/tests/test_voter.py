@@ -91,6 +91,9 @@ def test_certificate_needs_three_distinct_signers():
     assert certificate.verify_proofs(CLUSTER)
     repeated = dataclasses.replace(certificate, proofs=certificate.proofs[:2] * 2)
     assert not repeated.verify_proofs(CLUSTER)
+    for fields in ({"height": 0}, {"decision": b"\2"}):
+        answer = dataclasses.replace(certificate.answer, **fields)
+        assert not dataclasses.replace(certificate, answer=answer).verify_proofs(CLUSTER)
 
 
 class ReplicaHandler(socketserver.StreamRequestHandler):

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from .config import Cluster, DeviceKeys
 from .device import DeviceContext, PendingInput
-from .movement import BorderRequest, Enter, Refused, Request
+from .movement import Enter, Move, Refused, Register, Request
 from .permission import Lease
 from .train import BaseTrain
 from .wire import Answer, InputKind
@@ -52,17 +52,22 @@ class AreaTrain(BaseTrain):
         has_state = self.reply is not None and (self.reply.is_removed or bool(self.reply.authority))
         return has_state or self.is_unanswered or bool(self.request and self.request.path)
 
+    @property
+    def is_overdue(self) -> bool:
+        """Whether the area has left requests unanswered for `SILENCE_MS`."""
+        since_ms = self._unanswered_since_ms
+        return since_ms is not None and self._clock() >= since_ms + SILENCE_MS
+
     def start_lease(self) -> None:
         """Record a request of the application."""
-        now_ms, since_ms = self._clock(), self._unanswered_since_ms
-        self._application_lease = Lease(now_ms, self.cluster.permission_lifetime_ms)
-        self.is_silent = since_ms is not None and now_ms >= since_ms + SILENCE_MS
+        self._application_lease = Lease(self._clock(), self.cluster.permission_lifetime_ms)
+        self.is_silent = self.is_overdue
 
     def send_request(self, request: Request) -> None:
         """Send `request`, with the lease of the application's newest request."""
         self._lease = self._application_lease
         self._send_request(request)
-        if isinstance(request, BorderRequest):
+        if not isinstance(request, Register | Move):
             self.held_links &= {segment // 2 for segment in request.path}
         if self._unanswered_since_ms is None:
             self._unanswered_since_ms = self._clock()
@@ -97,7 +102,6 @@ class AreaTrain(BaseTrain):
             self.is_silent, self._unanswered_since_ms = False, None
             omitted_links = links - {segment // 2 for segment in self.request.path}
             is_refused = isinstance(self.reply.outcome, Refused)
-            self.is_release_refused = (
-                is_refused and bool(omitted_links) and isinstance(self.request, BorderRequest)
-            )
+            is_release = bool(omitted_links) and not isinstance(self.request, Register | Move)
+            self.is_release_refused = is_refused and is_release
         self.handle_reply(is_request)

@@ -6,7 +6,7 @@ This module performs no I/O.
 import functools
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from itertools import takewhile
+from itertools import pairwise, takewhile
 
 from .area_train import SILENCE_MS, AreaTrain
 from .movement import (
@@ -15,6 +15,7 @@ from .movement import (
     AwaitingClear,
     BorderRequest,
     Claim,
+    Deregister,
     Detection,
     Due,
     Enter,
@@ -23,11 +24,15 @@ from .movement import (
     Queued,
     Ready,
     Register,
+    Release,
     Request,
     Wait,
 )
 from .network import NetworkSegment
 from .permission import BlockPermission, list_permitted_blocks
+
+MAX_RELEASE_LENGTH = 125
+"""The most segments that fit into the two lists of a `Release`."""
 
 Parts = dict[int, list[int]]
 """By area, in the order in which the stretch enters them, the indexes of its missing segments."""
@@ -47,6 +52,15 @@ class _Area:
     provisional_links: set[int] = field(default_factory=set)
     established_links: set[int] = field(default_factory=set)
     """Held without a gap before them, and not omitted since: the train may be in them."""
+    unused_segments: tuple[int, ...] = ()
+    """Those of this process's last attempt, unless they have been usable or were released."""
+    border_link: int | None = None
+    """The last one at a border that the application has named."""
+    is_deregistering: bool = False
+    """It has yet to accept a deregistration, which precedes every other request."""
+    is_deregistration_restored: bool = False
+    """That is an earlier process's, and ends if the train holds a block: it may be running."""
+    deferred_registration: Register | None = None
     is_returning: bool = False
     """It gets no part until it has answered without `provisional_links`, and released the rest."""
     is_request_due: bool = False
@@ -83,7 +97,13 @@ class _Area:
         reply = self.train.reply
         if reply is None:
             return self.has_restored_stop
-        return self.is_stopping or reply.recalled_block is not None
+        is_recalling = reply.recalled_block is not None and bool(self.train.held_links)
+        return self.is_stopping or is_recalling
+
+    @property
+    def takes_requests(self) -> bool:
+        """Whether it may get a request for the application's move."""
+        return self.train.reply is not None and not self.is_deregistering
 
     @property
     def has_stopped_block(self) -> bool:
@@ -96,6 +116,20 @@ class _Area:
         assert self.train.reply is not None
         blocks = self.train.reply.authority
         return next(block.detection for block in blocks if block.segment // 2 == segment // 2)
+
+    def update_unused_segments(self) -> None:
+        """Remove those that the train can use from `unused_segments`."""
+        segments = self.unused_segments
+        self.unused_segments = tuple(it for it in segments if it // 2 not in self.kept_links)
+
+    def list_stopped_segments(self) -> tuple[int, ...]:
+        """Return what the train keeps, so that a stop of this area outlasts a restart.
+
+        That includes a block at a border, or a console would take the train to be in this area.
+        """
+        blocks = self.train.reply.authority if self.train.reply and self.is_stopping else ()
+        links = self.kept_links & {self.border_link} or self.kept_links
+        return tuple(block.segment for block in blocks if block.segment // 2 in links)
 
     def start_return(self, links: Collection[int] = ()) -> None:
         """Release what the application has given up, the provisional links, and `links`."""
@@ -128,6 +162,15 @@ class Planner:
         else:
             self._has_unliftable_stop = True
 
+    def restore_deregistration(self, index: int) -> None:
+        """Send an area the deregistration that an earlier process could not deliver."""
+        area = self._areas[index]
+        area.is_deregistering = area.is_deregistration_restored = True
+
+    def is_deregistering(self, area: int) -> bool:
+        """Return whether `area` has yet to accept a deregistration, which must be stored."""
+        return self._areas[area].is_deregistering
+
     def restore_blocks(self, area: int, blocks: Iterable[HeldBlock]) -> None:
         """Adopt what an earlier process last knew of its blocks in `area`, until that answers."""
         known_blocks = {block.segment // 2: block for block in blocks}
@@ -148,28 +191,55 @@ class Planner:
 
     def register_path(self, path: Sequence[NetworkSegment]) -> None:
         """Register in each area that `path` names."""
-        self.path, self._marks, self._is_moving = tuple(path), frozenset(), False
-        for index in {index for index, _ in path}:
-            area = self._areas[index]
-            area.train.start_lease()
-            area.is_request_due = True
-            segments = tuple(self.path[i][1] for i in self._list_indexes(index))
-            self._send_request(area, Register(segments))
+        self._replace_path(path, (), is_moving=False)
+        for index, area in self._areas.items():
+            area.is_request_due |= area.is_deregistering
+            if segments := tuple(self.path[i][1] for i in self._list_indexes(index)):
+                area.train.start_lease()
+                area.deferred_registration, area.unused_segments = Register(segments), ()
+        self._send_journey_requests()
 
     def request_path(self, path: Sequence[NetworkSegment], marks: Collection[int]) -> None:
-        """Plan for the application's next move."""
-        self.path, self._marks, self._is_moving = tuple(path), frozenset(marks), True
+        """Plan for the application's next move. An empty path deregisters in every area."""
+        is_new_deregistration = not path and (bool(self.path) or not self._is_moving)
+        self._replace_path(path, marks, is_moving=True)
         for area in self._areas.values():
             area.train.start_lease()
             area.is_request_due = True
+            if is_new_deregistration:
+                area.is_deregistering, area.is_deregistration_restored = True, False
+        self._send_journey_requests()
         self._send_requests()
+
+    def _replace_path(
+        self, path: Sequence[NetworkSegment], marks: Collection[int], is_moving: bool
+    ) -> None:
+        self.path, self._marks, self._is_moving = tuple(path), frozenset(marks), is_moving
+        for area in self._areas.values():
+            area.deferred_registration = None
+        borders = [pair for pair in pairwise(path) if pair[0][0] != pair[1][0]]
+        for index, segment in reversed([each for pair in borders for each in pair]):
+            self._areas[index].border_link = segment // 2
+
+    def _send_journey_requests(self) -> None:
+        """Send each pending deregistration that is due, and the deferred registration after it."""
+        for area in self._areas.values():
+            is_due = area.is_request_due or area.train.request != Deregister()
+            request = Deregister() if area.is_deregistering else area.deferred_registration
+            if not area.is_deregistering:
+                area.deferred_registration = None
+            elif area.train.reply is None or not is_due:
+                continue
+            if request is not None:
+                area.is_request_due = True
+                self._send_request(area, request)
 
     def get_permitted_path(
         self, occupied_segments: Collection[NetworkSegment], now_ms: int
     ) -> tuple[NetworkBlock, ...]:
         """Return the permitted blocks, rear first, of a train on `occupied_segments`."""
         is_stopped = any(area.is_stopping for area in self._areas.values())
-        if is_stopped or self._has_unliftable_stop or self._is_starting(now_ms):
+        if is_stopped or self._has_unliftable_stop or self.is_starting(now_ms):
             return ()
         path, links = self.path, [(area, segment // 2) for area, segment in self.path]
 
@@ -189,7 +259,7 @@ class Planner:
             last = max((mark for mark in self._marks if front <= mark <= last), default=last)
         return tuple(NetworkBlock(path[i][0], block) for i, block in blocks.items() if i <= last)
 
-    def _is_starting(self, now_ms: int) -> bool:
+    def is_starting(self, now_ms: int) -> bool:
         """Return whether a slower area may still show a stop in the reply to its first open."""
         times_ms = [area.train.first_reply_ms for area in self._areas.values()]
         first_ms = min((each for each in times_ms if each is not None), default=now_ms)
@@ -197,6 +267,7 @@ class Planner:
 
     def _handle_recovery(self, area: _Area) -> None:
         area.is_request_lost = area.train.request is not None
+        area.is_deregistering |= area.train.request == Deregister()
         if any(self._areas[index] is area for index, _ in self._stretch):
             self._fail_attempt()
 
@@ -204,8 +275,15 @@ class Planner:
         train = area.train
         area.is_request_due |= area.is_request_lost
         area.is_request_lost = area.has_restored_stop = False
+        area.is_deregistering &= not (area.is_deregistration_restored and train.held_links)
+        area.is_deregistration_restored = False
         if is_request and train.reply:
             outcome = train.reply.outcome
+            if isinstance(outcome, Accepted) and isinstance(train.request, Release):
+                area.unused_segments = ()
+            area.is_deregistering &= not (
+                isinstance(outcome, Accepted) and train.request == Deregister()
+            )
             if area.is_claim_current:
                 area.claim_end = outcome.end if isinstance(outcome, Accepted) else None
                 area.is_end_of_claim = isinstance(train.request, Claim)
@@ -215,13 +293,15 @@ class Planner:
                 area.start_return(obtained_links)
             elif area.is_returning and not area.provisional_links & train.held_links:
                 area.is_returning, area.provisional_links = False, set()
+        area.update_unused_segments()
+        self._send_journey_requests()
         if self._is_moving:
             self._send_requests()
 
     def _send_requests(self) -> None:
         self._settle_attempt()
         if self._is_path_detached():
-            if all(self._areas[area].train.reply for area, _ in self.path):
+            if all(self._areas[area].takes_requests for area, _ in self.path):
                 # The refusal shows the application its error, and nothing is released.
                 first = self.path[0][0]
                 segments = tuple(segment for area, segment in self.path if area == first)
@@ -236,7 +316,7 @@ class Planner:
         if len(parts) > 1 and not self._attempt and self._is_attempt_due(parts):
             self._start_attempt(parts)
         for index, area in self._areas.items():
-            if area.train.reply is not None:
+            if area.takes_requests:
                 self._send_request(area, self._choose_request(index, parts))
 
     def _is_path_detached(self) -> bool:
@@ -248,7 +328,7 @@ class Planner:
     def _send_request(self, area: _Area, request: Request) -> None:
         train, is_claim = area.train, isinstance(request, Claim | Wait)
         if area.is_request_due or train.request is None:
-            is_needed = bool(request.path) or train.is_involved
+            is_needed = bool(request.path) or train.is_involved or area.is_deregistering
         else:
             is_changed = _normalize(request, area) != _normalize(train.request, area)
             is_needed = is_changed or (is_claim and not area.is_claim_current)
@@ -342,6 +422,7 @@ class Planner:
         if not lacking:
             for area, _ in parts:
                 area.provisional_links.clear()
+                area.update_unused_segments()
             self._attempt = {}
         elif any(not train.is_unanswered for train in lacking) or any(
             area.train.is_silent for area, _ in parts
@@ -354,6 +435,7 @@ class Planner:
         }
         for index, links in self._attempt.items():
             self._areas[index].provisional_links = set(links)
+            self._areas[index].unused_segments = tuple(self.path[i][1] for i in parts[index])
 
     def _fail_attempt(self) -> None:
         """End the attempt, if there is one, and forget the states of the parts."""
@@ -394,7 +476,7 @@ class Planner:
             return True
         return False
 
-    def _choose_request(self, area_index: int, parts: Parts) -> BorderRequest:
+    def _choose_request(self, area_index: int, parts: Parts) -> BorderRequest | Release:
         area, indexes = self._areas[area_index], self._list_indexes(area_index)
         end = max(filter(self._is_kept, indexes), default=-1)
         kind: type[BorderRequest] = Enter
@@ -411,15 +493,17 @@ class Planner:
                 end = max(end, run_end)
         indexes = [index for index in indexes if index <= end]
         segments = tuple(self.path[index][1] for index in indexes)
-        if self.path and not segments and area.is_stopping and area.train.reply:
-            # The train stays in the area, so that the stop outlasts a restart.
-            held = [each.segment for each in area.train.reply.authority]
-            segments = tuple(each for each in held if each // 2 in area.kept_links)[-1:]
+        if self.path and not segments:
+            segments = area.list_stopped_segments()
+        if not marks and (area.unused_segments or not segments):
+            return Release(segments, area.unused_segments[: MAX_RELEASE_LENGTH - len(segments)])
         return kind(segments, sum(1 << bit for bit, index in enumerate(indexes) if index in marks))
 
 
 def _normalize(request: Request, area: _Area) -> tuple[type, tuple[int, ...], list[int]]:
     """Return what `request` would change now, without its marks on kept links."""
+    if isinstance(request, Release | Deregister):
+        request = Enter(request.path, 0)
     marks, kept_links = 0 if isinstance(request, Register) else request.marks, area.kept_links
     is_kept = [segment // 2 in kept_links for segment in request.path]
     indexes = range(len(is_kept))

@@ -31,6 +31,7 @@ FAILURE_WARNINGS = {
     ".manifest": "sensors do not report, and a restart would trust the previous epoch, until this"
     " manifest is stored",
     ".stop": "a restart would not know whether the area is stopping the train",
+    ".deregistration": "a restart would not deliver the train's deregistration to the area",
     ".blocks": "a restart would not know the blocks under the train's rear",
     ".replacement": "a restart would trust replaced recovery keys until this file is stored",
 }
@@ -127,7 +128,7 @@ class LinkWriter:
             )
 
     def save_stop(self, file: Path, is_stopping: bool, now_ms: int) -> None:
-        """Start to create or delete the result of `find_stop_file`."""
+        """Start to create or delete the result of `find_stop_file`, or a deregistration's file."""
         self._save_train_file(file, b"" if is_stopping else None, now_ms)
 
     def save_blocks(self, file: Path, blocks: tuple[HeldBlock, ...], now_ms: int) -> None:
@@ -186,7 +187,7 @@ class LinkWriter:
 
 
 def _write_train_file(file: Path, content: bytes | None) -> None:
-    # Outdated blocks must not outlive a failed write. A stop's file is empty, and must.
+    # Outdated blocks must not outlive a failed write. An empty file is a marker, and must.
     if content != b"":
         with contextlib.suppress(FileNotFoundError):
             file.unlink()

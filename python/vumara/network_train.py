@@ -28,6 +28,7 @@ EPOCH_CHECK_DURATION_MS = 3_000
 class _AreaClient(Client):
     _stop_file: Path | None = None
     _has_saved_stop = False
+    _has_saved_deregistration = False
     _saved_blocks: tuple[HeldBlock, ...] = ()
 
     def add_area_train(self, train: int, area: Area) -> AreaTrain | None:
@@ -50,6 +51,19 @@ class _AreaClient(Client):
         if self._stop_file:
             self._saved_blocks = read_blocks_file(self._stop_file.with_suffix(".blocks"))
         return self._saved_blocks
+
+    def load_deregistration(self) -> bool:
+        """Return whether the area had yet to accept a deregistration of that train."""
+        file = self._stop_file and self._stop_file.with_suffix(".deregistration")
+        self._has_saved_deregistration = file is not None and has_stop_file(file)
+        return self._has_saved_deregistration
+
+    def save_deregistration(self, is_pending: bool) -> None:
+        """Store whether the area has yet to accept a deregistration of that train."""
+        if self._stop_file and is_pending != self._has_saved_deregistration:
+            self._has_saved_deregistration = is_pending
+            file = self._stop_file.with_suffix(".deregistration")
+            self._link_writer.save_stop(file, is_pending, self._clock())
 
     def save_stop(self, is_stopping: bool | None) -> None:
         """Store whether the area is stopping that train, unless that is unknown."""
@@ -105,6 +119,8 @@ class NetworkTrain:
                 self._planner.restore_stop(area)
             if area in self._trains:
                 self._planner.restore_blocks(area, client.load_blocks())
+                if client.load_deregistration():
+                    self._planner.restore_deregistration(area)
         self._connected_areas = set(self._trains)
         self._has_requested = False
         # By area, when it was last needed.
@@ -208,6 +224,7 @@ class NetworkTrain:
         is_answered = self._count_replies() > reply_count
         for area in self._trains:
             self._clients[area].save_stop(self._planner.find_stop_to_store(area))
+            self._clients[area].save_deregistration(self._planner.is_deregistering(area))
             if is_answered:
                 self._clients[area].save_blocks(self._planner.list_blocks_to_store(area))
 
@@ -233,19 +250,29 @@ class NetworkTrain:
     def wait_for_answers(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
         """Poll until the areas of the newest path have answered, and those that get a release.
 
-        It does not wait for a release in an area that has been silent for 1 s.
+        It does not wait for a release in an area that has been silent for 1 s, except for a
+        deregistration in an area in which the train is known to hold a block.
         """
-        named = [self._trains[area] for area in {area for area, _ in self._planner.path}]
+        path_areas = {area for area, _ in self._planner.path}
+
+        def list_required() -> list[AreaTrain]:
+            named = [self._trains[area] for area in path_areas]
+            return named or [it for it in self._trains.values() if it.reply and it.reply.authority]
+
+        def is_awaited(train: AreaTrain) -> bool:
+            if train.reply is None:
+                return self._planner.is_starting(self._clock())
+            return train.is_unanswered and not train.is_overdue
 
         def is_answered() -> bool:
-            is_releasing = any(
-                each.is_unanswered and not each.is_silent for each in self._trains.values()
-            )
-            is_refused = any(each.is_revoked or each.has_layout_mismatch for each in named)
-            return is_refused or not (is_releasing or any(each.is_waiting for each in named))
+            required = list_required()
+            if any(each.is_revoked or each.has_layout_mismatch for each in required):
+                return True
+            is_releasing = any(map(is_awaited, self._trains.values()))
+            return not (is_releasing or any(each.is_waiting for each in required))
 
         self.wait_until(is_answered, timeout_s)
-        for train in named:
+        for train in list_required():
             train.check_session()
 
     def _awaits_chain(self, area: int, now_ms: int) -> bool:

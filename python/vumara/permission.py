@@ -112,6 +112,10 @@ class Permission:
         """Return whether the last accepted request has not lapsed."""
         return self._lease.is_valid(now_ms)
 
+    def permits_any_block(self, now_ms: int) -> bool:
+        """Return whether the train may be permitted at `now_ms`, depending on its position."""
+        return self.is_valid(now_ms) and not self.is_stopped and bool(self._blocks)
+
     def judge_segment(
         self, segment: int, links_ahead: Collection[int], now_ms: int
     ) -> BlockPermission | None:

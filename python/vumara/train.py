@@ -34,8 +34,9 @@ class BaseTrain(Device):
         self._lease = Lease()
         # Whether that request has become an input, which may have executed.
         self._is_request_sent = False
-        # The height of the newest answer to that request, if it was accepted.
+        # The height of the newest answer to that request, if it may be repeated.
         self._answer_height: int | None = None
+        self._is_request_refused = False
         # The height of the newest certified reply, also to a refused or superseded request.
         self._reply_height = 0
         self._occupations = OccupationVotes()
@@ -86,9 +87,10 @@ class BaseTrain(Device):
         self._submit_input(payload)
 
     def _repeat_if_notified(self) -> None:
-        """Repeat an accepted request whose answer is outdated, while its lease lasts.
+        """Repeat a request whose answer is outdated, while its lease lasts.
 
-        A refused one is not repeated: it might then release blocks on which the train relies.
+        A refused one is repeated only to show a stop to a train that keeps a permission. It is
+        refused again, unlike a `Move` in place of a `Register`, which would release blocks.
         """
         request, height = self.request, self._answer_height
         if height is None or self._notified.height < height or self.pending or not self.is_open:
@@ -97,7 +99,7 @@ class BaseTrain(Device):
         if not request or not request.path or not self._lease.is_valid(now_ms):
             return
         if self._repetition_limit.claim_repetition(now_ms):
-            if isinstance(request, Register):
+            if isinstance(request, Register) and not self._is_request_refused:
                 request = self._convert_registration(request.path)
             self.permission.retain_blocks(request.path)
             self._submit_input(encode_value(Request, request))
@@ -155,9 +157,13 @@ class BaseTrain(Device):
             if self._is_deferred and self.request:
                 self.permission.retain_blocks(self.request.path)
             return
-        if isinstance(reply.outcome, Accepted) or self._answer_height is not None:
-            self._answer_height = answer.height
         self.permission.apply_reply(reply, self._lease)
+        is_repetition = self._answer_height is not None
+        if not is_repetition:
+            self._is_request_refused = not isinstance(reply.outcome, Accepted)
+        has_permission = self.permission.permits_any_block(self._clock())
+        if is_repetition or has_permission or not self._is_request_refused:
+            self._answer_height = answer.height
         self._apply_occupations()
 
 

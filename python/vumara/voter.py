@@ -1,5 +1,6 @@
 """The output voter: an answer counts once 3 distinct replicas have authenticated it."""
 
+import struct
 from collections import deque
 from dataclasses import dataclass, field, replace
 
@@ -11,6 +12,8 @@ from .wire import Answer, Input, Proof, parse_signed_answer, verify_acknowledgem
 
 QUORUM_SIZE = 3
 MAX_VOTES_PER_REPLICA = 4
+ANSWER_NAME_SIZE = 36
+"""The device and the input's digest, which precede an answer's result."""
 
 
 @dataclass(frozen=True)
@@ -24,12 +27,17 @@ class Certificate:
     """The signed statements that lead to `epoch` from the client's cluster file."""
 
     def verify_proofs(self, cluster: Cluster) -> bool:
-        """Return whether 3 distinct replicas of one configuration signed `answer.contents`.
+        """Return whether 3 distinct replicas of one configuration signed `answer`.
 
         A key that a change of `cluster` has replaced counts only for answers up to that change.
         An answer of an earlier epoch counts only if the recovery has kept it, and `cluster` is that
         of a client which was running in that epoch.
         """
+        answer = self.answer
+        fields = (answer.outcome, answer.session, answer.height, answer.batch_time_ms)
+        result = struct.pack("<BIQQI", *fields, len(answer.decision)) + answer.decision
+        if answer.contents[ANSWER_NAME_SIZE:] != result:
+            return False
         try:
             for statement in self.statements:
                 cluster = follow_statement(cluster, statement)

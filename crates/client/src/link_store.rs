@@ -1,6 +1,6 @@
 //! Stores the links and manifests that a client has verified, so that it trusts no replaced key and no
-//! earlier epoch after a restart. It also stores which of a network's trains the area is stopping, and
-//! the last known state of their blocks.
+//! earlier epoch after a restart. It also stores which of a network's trains the area is stopping or
+//! has yet to deregister, and the last known state of their blocks.
 //!
 //! Each has its own file, which is written atomically after its predecessor. So processes that
 //! share a directory need no lock, and none can shorten the chain that another has stored.
@@ -37,10 +37,10 @@ enum PendingWrite {
         encoding: Vec<u8>,
     },
     Statement(SignedStatement),
-    /// An empty file exists while the stop applies.
-    Stop {
+    /// An empty file exists while a stop applies, or while a deregistration is pending.
+    Marker {
         path: PathBuf,
-        is_stopping: bool,
+        exists: bool,
     },
     /// The file exists unless there are none.
     Blocks {
@@ -57,8 +57,8 @@ pub struct LinkStore {
     /// The last link of the client's epoch that the directory or the cluster's files have, or that the
     /// writer was given.
     saved_number: u32,
-    /// What the writer was last given for each train.
-    saved_stops: BTreeMap<DeviceId, bool>,
+    /// What the writer was last given for each train, and each extension of a marker's file.
+    saved_markers: BTreeMap<(DeviceId, &'static str), bool>,
     saved_blocks: BTreeMap<DeviceId, Vec<HeldBlock>>,
     /// Starts with the first write.
     writer: Option<(Sender<PendingWrite>, JoinHandle<()>)>,
@@ -92,7 +92,7 @@ impl LinkStore {
             directory: directory.to_owned(),
             saved_statement_count: client.get_statements().len(),
             saved_number: client.get_cluster().configuration_number,
-            saved_stops: BTreeMap::new(),
+            saved_markers: BTreeMap::new(),
             saved_blocks: BTreeMap::new(),
             writer: None,
         };
@@ -137,15 +137,35 @@ impl LinkStore {
         Ok(())
     }
 
-    fn get_stop_path(&self, client: &Client, train: DeviceId) -> PathBuf {
-        (self.directory).join(format!("{}-{train}.stop", client.get_cluster().id))
+    fn get_train_path(&self, client: &Client, train: DeviceId, extension: &str) -> PathBuf {
+        (self.directory).join(format!("{}-{train}.{extension}", client.get_cluster().id))
+    }
+
+    /// A file that cannot be examined counts as present.
+    fn has_marker(&mut self, client: &Client, train: DeviceId, extension: &'static str) -> bool {
+        let path = self.get_train_path(client, train, extension);
+        *(self.saved_markers.entry((train, extension)))
+            .or_insert_with(|| path.try_exists().unwrap_or(true))
+    }
+
+    fn save_marker(
+        &mut self,
+        client: &Client,
+        train: DeviceId,
+        extension: &'static str,
+        exists: bool,
+    ) -> io::Result<()> {
+        if self.saved_markers.insert((train, extension), exists) == Some(exists) {
+            return Ok(());
+        }
+        let path = self.get_train_path(client, train, extension);
+        self.queue_write(client, PendingWrite::Marker { path, exists })
     }
 
     /// Returns whether the area of `client` was stopping `train` when an earlier process ended, or
     /// may have been because the file cannot be examined.
     pub fn has_stop(&mut self, client: &Client, train: DeviceId) -> bool {
-        let path = self.get_stop_path(client, train);
-        *(self.saved_stops.entry(train)).or_insert_with(|| path.try_exists().unwrap_or(true))
+        self.has_marker(client, train, "stop")
     }
 
     /// Stores whether the area of `client` is stopping `train`, like a link.
@@ -155,21 +175,28 @@ impl LinkStore {
         train: DeviceId,
         is_stopping: bool,
     ) -> io::Result<()> {
-        if self.saved_stops.insert(train, is_stopping) == Some(is_stopping) {
-            return Ok(());
-        }
-        let path = self.get_stop_path(client, train);
-        self.queue_write(client, PendingWrite::Stop { path, is_stopping })
+        self.save_marker(client, train, "stop", is_stopping)
     }
 
-    fn get_blocks_path(&self, client: &Client, train: DeviceId) -> PathBuf {
-        self.get_stop_path(client, train).with_extension("blocks")
+    /// Like [`Self::has_stop`], for a deregistration that the area had not accepted.
+    pub fn has_deregistration(&mut self, client: &Client, train: DeviceId) -> bool {
+        self.has_marker(client, train, "deregistration")
+    }
+
+    /// Stores [`crate::Planner::is_deregistering`] for the area of `client`, like a link.
+    pub fn save_deregistration(
+        &mut self,
+        client: &Client,
+        train: DeviceId,
+        is_pending: bool,
+    ) -> io::Result<()> {
+        self.save_marker(client, train, "deregistration", is_pending)
     }
 
     /// Returns what an earlier process passed to [`Self::save_blocks`], or nothing if the file is
     /// missing or damaged.
     pub fn load_blocks(&mut self, client: &Client, train: DeviceId) -> Vec<HeldBlock> {
-        let bytes = match fs::read(self.get_blocks_path(client, train)) {
+        let bytes = match fs::read(self.get_train_path(client, train, "blocks")) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 self.saved_blocks.insert(train, Vec::new());
                 return Vec::new();
@@ -194,7 +221,7 @@ impl LinkStore {
             return Ok(());
         }
         self.saved_blocks.insert(train, blocks.clone());
-        let path = self.get_blocks_path(client, train);
+        let path = self.get_train_path(client, train, "blocks");
         self.queue_write(client, PendingWrite::Blocks { path, blocks })
     }
 
@@ -301,13 +328,13 @@ impl Writer {
         };
         match write {
             PendingWrite::Link { path, encoding } => write_bytes(path, encoding),
-            PendingWrite::Stop { path, is_stopping } if *is_stopping => write_bytes(path, &[]),
+            PendingWrite::Marker { path, exists } if *exists => write_bytes(path, &[]),
             PendingWrite::Blocks { path, blocks } if !blocks.is_empty() => {
                 let encoding = borsh::to_vec(blocks).expect("a vector accepts all bytes");
                 let digest = BLOCKS_DOMAIN.hash_bytes(&encoding);
                 write_bytes(path, &[&digest.0[..], &encoding].concat())
             }
-            PendingWrite::Stop { path, .. } | PendingWrite::Blocks { path, .. } => {
+            PendingWrite::Marker { path, .. } | PendingWrite::Blocks { path, .. } => {
                 remove_stored_file(path)
             }
             PendingWrite::Statement(signed) => {
@@ -332,7 +359,7 @@ impl PendingWrite {
         match (self, earlier) {
             // No link of an earlier epoch is read again.
             (Self::Statement(it), Self::Link { .. }) => it.statement.get_manifest().is_some(),
-            (Self::Stop { path, .. }, Self::Stop { path: other, .. })
+            (Self::Marker { path, .. }, Self::Marker { path: other, .. })
             | (Self::Blocks { path, .. }, Self::Blocks { path: other, .. }) => path == other,
             _ => false,
         }
@@ -341,7 +368,10 @@ impl PendingWrite {
     fn describe_failure(&self) -> &'static str {
         match self {
             Self::Link { .. } => "a restart would trust replaced keys until this link is stored",
-            Self::Stop { .. } => "a restart would not know whether the area is stopping the train",
+            Self::Marker { .. } => {
+                "a restart would not know whether the area is stopping the train, or lacks its \
+                 deregistration"
+            }
             Self::Blocks { .. } => "a restart would not know the blocks under the train's rear",
             Self::Statement(signed) if signed.statement.get_manifest().is_some() => {
                 "sensors do not report, and a restart would trust the previous epoch, until this \

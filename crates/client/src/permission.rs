@@ -381,6 +381,11 @@ impl Permission {
         self.reply = Some(reply);
     }
 
+    /// Returns whether the train may be permitted at `now`, depending on its position.
+    pub(crate) fn permits_any_block(&self, now: Micros) -> bool {
+        now < self.validity.lapses_at_us && !self.is_stopped() && !self.relied_blocks.is_empty()
+    }
+
     pub(crate) fn lapses_at_us(&self) -> Micros {
         self.validity.lapses_at_us
     }

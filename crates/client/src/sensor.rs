@@ -10,7 +10,7 @@ use vumara_protocol::{
 
 use crate::session::{Intent, Outbox, Outstanding, Session};
 use crate::voter::{AcknowledgedResult, AcknowledgementTally};
-use crate::{DeviceHandle, Event, GroupId, Micros, SensorHandle, Ticket};
+use crate::{ConnectionId, DeviceHandle, Event, GroupId, Micros, SensorHandle, Ticket};
 
 /// Covers a report, an acknowledgement and the first frame of a connection.
 pub(crate) const MAX_FRAME_BYTES: usize = 48;
@@ -347,12 +347,16 @@ impl Sensor {
     pub(crate) fn handle_acknowledgement(
         &mut self,
         now: Micros,
-        replica: ReplicaId,
+        connection: ConnectionId,
         epoch: u32,
         received: &ReceivedAcknowledgement,
         outbox: &mut Outbox,
     ) {
-        let acknowledgement = &received.contents;
+        // Votes are discarded by group, so another group's connection must not cast any.
+        if connection.group != self.session.group {
+            return;
+        }
+        let (replica, acknowledgement) = (connection.replica, &received.contents);
         let result = AcknowledgedResult::from(acknowledgement);
         let outstanding = &mut self.session.outstanding;
         let Some(index) = (outstanding.iter())

@@ -31,7 +31,9 @@ pub(crate) struct SignedDevice {
     command_date: Option<CommandDate>,
     /// The date of every later command, instead of that of its call.
     pub(crate) fixed_date: Option<CommandDate>,
-    /// The `Move` that repeats `last_ticket`, while that may be repeated.
+    /// Whether `last_ticket` is a `Register`.
+    is_registration: bool,
+    /// The request that repeats `last_ticket`, while that may be repeated.
     repeatable_payload: Option<Vec<u8>>,
     /// The last ticket that was repeated.
     repeated_ticket: Ticket,
@@ -53,6 +55,7 @@ impl SignedDevice {
             is_resent: false,
             command_date: None,
             fixed_date: None,
+            is_registration: false,
             repeatable_payload: None,
             repeated_ticket: Ticket::default(),
             repetition_limit: RateLimit::default(),
@@ -91,6 +94,7 @@ impl SignedDevice {
         outbox: &mut Outbox,
     ) -> Ticket {
         self.permission.restrict_to_request(request);
+        self.is_registration = matches!(request, Request::Register { .. });
         self.repeatable_payload = match request {
             Request::Register { path } => {
                 let path = path.clone();
@@ -105,8 +109,8 @@ impl SignedDevice {
         self.send_payload(now, payload, outbox)
     }
 
-    /// Repeats the newest request as a new input, if it was accepted and a notification has
-    /// outdated the last answer.
+    /// Repeats the newest request as a new input, if a notification has outdated the last answer,
+    /// and it was accepted or the train still has a permission.
     pub(crate) fn repeat_notified_request(&mut self, now: Micros, outbox: &mut Outbox) {
         let (Some(payload), DeviceHandle::Train(train)) =
             (&self.repeatable_payload, self.session.handle)
@@ -316,7 +320,7 @@ impl SignedDevice {
                 }
             }
             Some(Certification::Answer(settled)) => {
-                self.update_permission(&settled);
+                self.update_permission(now, &settled);
                 self.convert_executed_registration(&settled.certificate.answer);
                 self.session.publish_answer(now, settled, outbox);
                 self.apply_later_occupations(outbox);
@@ -347,7 +351,7 @@ impl SignedDevice {
         }
     }
 
-    fn update_permission(&mut self, settled: &SettledAnswer) {
+    fn update_permission(&mut self, now: Micros, settled: &SettledAnswer) {
         let is_superseded = settled.is_superseded;
         let Answer {
             outcome,
@@ -363,20 +367,25 @@ impl SignedDevice {
         if self.is_train()
             && let Ok(reply) = TrainReply::decode(decision)
         {
-            // The train relies again on the blocks that a refused request omitted, so a repetition
-            // must not release them.
-            if outcome == Outcome::Executed
+            let is_refusal = outcome == Outcome::Executed
                 && !is_superseded
                 && settled.ticket != self.repeated_ticket
-                && !matches!(reply.outcome, vumara_authority::Outcome::Accepted(_))
-            {
-                self.repeatable_payload = None;
-            }
+                && !matches!(reply.outcome, vumara_authority::Outcome::Accepted(_));
             match outcome {
                 Outcome::Executed if is_superseded => self.permission.restrict_to_reply(&reply),
                 _ if is_superseded => {}
                 Outcome::Executed => self.permission.adopt_reply(reply),
                 _ => self.permission.adopt_description(reply),
+            }
+            // Only a repetition shows a stop to a train that keeps a permission. It is refused again,
+            // unlike a `Move` in place of a `Register`, which would release blocks.
+            if is_refusal {
+                let has_permission = self.permission.permits_any_block(now);
+                self.repeatable_payload.take_if(|_| !has_permission);
+                if has_permission && self.is_registration {
+                    let path = self.permission.path.clone();
+                    self.repeatable_payload = Some(Request::Register { path }.encode());
+                }
             }
         }
     }

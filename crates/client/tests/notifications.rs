@@ -210,6 +210,29 @@ fn notification_for_a_device_of_another_group_ends_the_connection() {
 }
 
 #[test]
+fn connection_of_another_group_casts_no_vote() {
+    let mut mock = MockCluster::new();
+    let (train, sensor) = (mock.add_train(0), mock.add_sensor(0));
+    let answer = mock.request_path(train, &[0]);
+    (mock.client).report_state(mock.now, sensor, SensorState::Occupied);
+    let report = mock.get_last_input();
+    let group = mock.client.add_group(ReplicaMask::ALL);
+    mock.client.add_sensor(group, derive_keys(1, 0)).unwrap();
+    (mock.client).report_state(mock.now, SensorHandle(1), SensorState::Clear);
+    mock.run_for(100 * MS);
+    for expected_count in [0, 2] {
+        for index in CORRECT {
+            let other = mock.connections[&(group, index)];
+            let own = mock.connections.insert((GroupId(0), index), other).unwrap();
+            mock.connections.insert((group, index), own);
+        }
+        mock.send_answer(&CORRECT, &answer);
+        acknowledge_report(&mut mock, &report, 20);
+        assert_eq!(mock.take_events().len(), expected_count);
+    }
+}
+
+#[test]
 fn notification_waits_for_the_unanswered_request() {
     for (answer_height, expected_count) in [(30, 1), (31, 0)] {
         let (mut mock, train) = start_train();
@@ -286,13 +309,33 @@ fn registration_is_repeated_as_a_move_and_a_deregistration_is_not_repeated() {
 
 /// The train relies on segment 2 again, which an accepted repetition would release.
 #[test]
-fn refused_request_is_not_repeated() {
+fn refused_request_is_not_repeated_without_a_permission() {
     let refusal = TrainReply {
         outcome: Outcome::Refused(RequestRefusal::FirstBlockNotHeld),
         ..create_grant(&[0, 2])
     };
     let (mut mock, _) = start_train_with(&create_move(&[0]), &refusal);
     assert_eq!(notify(&mut mock, &CORRECT, TRAIN, 30), []);
+}
+
+#[test]
+fn refused_request_is_repeated_unchanged_while_the_train_is_permitted() {
+    let registration = Request::Register {
+        path: create_path(&[0]),
+    };
+    for request in [create_move(&[0, 4]), registration] {
+        let (mut mock, train) = start_train();
+        mock.client.send_request(mock.now, train, &request).unwrap();
+        let refusal = TrainReply {
+            outcome: Outcome::Refused(RequestRefusal::AlreadyRegistered),
+            ..create_grant(&[0])
+        };
+        let input = mock.get_last_input();
+        answer_request(&mut mock, &input, &refusal, 21);
+        assert_eq!(count_permitted(&mock, train), 1);
+        let repetitions = notify(&mut mock, &CORRECT, TRAIN, 30);
+        assert_eq!(repetitions[0].payload(), request.encode());
+    }
 }
 
 #[test]

@@ -6,6 +6,9 @@ use vumara_authority::{
 
 use crate::SILENCE_TIMEOUT_US;
 
+/// The most segments that fit into the two lists of a `Release`.
+const MAX_RELEASE_LENGTH: usize = 125;
+
 /// What the newest reply to a `Claim` or `Wait` says about a part.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum PartState {
@@ -22,6 +25,14 @@ pub(crate) enum PartState {
     },
 }
 
+/// A deregistration that the area has not accepted yet. It precedes every other request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Deregistration {
+    Requested,
+    /// An earlier process stored it. It ends if the train holds a block, which may be of a later journey.
+    Restored,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct AreaState {
     /// The position of the area's `cluster_id` in ascending order.
@@ -32,8 +43,17 @@ pub(crate) struct AreaState {
     pub(crate) reached_segments: Vec<SegmentId>,
     /// The blocks of the newest reply that no later request has omitted.
     pub(crate) held_blocks: Vec<HeldBlock>,
+    /// Whether the newest reply lists any block.
+    pub(crate) has_listed_blocks: bool,
     /// The part of an attempt that is open, or the segments that the train is giving back.
     pub(crate) provisional_segments: Vec<SegmentId>,
+    /// Those of this process's last attempt, unless the train could have used them or has released them.
+    pub(crate) unused_segments: Vec<SegmentId>,
+    /// The last segment at a border that the application has named.
+    pub(crate) border_segment: Option<SegmentId>,
+    pub(crate) deregistration: Option<Deregistration>,
+    /// The area's share of the application's registration, while that waits for `deregistration`.
+    pub(crate) deferred_registration: Option<Request>,
     pub(crate) last_request: Option<Request>,
     /// When the first request since the last reply was sent.
     pub(crate) unanswered_since_us: Option<u64>,
@@ -69,7 +89,7 @@ impl AreaState {
         }
     }
 
-    fn iter_usable_blocks(&self) -> impl DoubleEndedIterator<Item = &HeldBlock> {
+    fn iter_usable_blocks(&self) -> impl Iterator<Item = &HeldBlock> {
         (self.held_blocks.iter())
             .filter(|held| !contains_link(&self.provisional_segments, held.segment))
     }
@@ -79,14 +99,46 @@ impl AreaState {
         (self.iter_usable_blocks()).find(|held| is_same_link(held.segment, segment))
     }
 
-    /// Returns the segment that the train keeps while this area's stop order applies.
-    pub(crate) fn find_stopped_segment(&self) -> Option<SegmentId> {
-        let last_block = self.iter_usable_blocks().next_back();
-        Some(last_block.filter(|_| self.has_stop_order)?.segment)
+    /// Returns the segments that the train keeps while this area's stop order applies. They include
+    /// one at a border, or a console would take them as proof that the train is in this area.
+    pub(crate) fn list_stopped_segments(&self) -> Vec<SegmentId> {
+        let border_block = (self.border_segment).and_then(|it| self.find_usable_block(it));
+        let is_kept = |held: &&HeldBlock| border_block.is_none_or(|it| it == *held);
+        let blocks = self.iter_usable_blocks().filter(is_kept);
+        Vec::from_iter(blocks.filter(|_| self.has_stop_order).map(|it| it.segment))
     }
 
     pub(crate) fn is_stopping(&self) -> bool {
-        self.is_removed || self.has_restored_stop || self.find_stopped_segment().is_some()
+        self.is_removed
+            || self.has_restored_stop
+            || (self.has_stop_order && self.iter_usable_blocks().next().is_some())
+    }
+
+    /// Returns the request that keeps `path`, and asks for nothing.
+    pub(crate) fn build_release(&self, path: Vec<SegmentId>) -> Request {
+        let unused = (self.unused_segments.iter().copied()).take(MAX_RELEASE_LENGTH - path.len());
+        match Vec::from_iter(unused) {
+            unused if unused.is_empty() && !path.is_empty() => Request::Enter { path, marks: 0 },
+            unused => Request::Release { path, unused },
+        }
+    }
+
+    /// Removes the segments that the train can use from `unused_segments`.
+    pub(crate) fn update_unused_segments(&mut self) {
+        let mut segments = std::mem::take(&mut self.unused_segments);
+        segments.retain(|&it| self.find_usable_block(it).is_none());
+        self.unused_segments = segments;
+    }
+
+    /// Returns the pending deregistration if it is due, and the deferred registration after it.
+    pub(crate) fn take_journey_request(&mut self, is_renewal: bool) -> Option<Request> {
+        let is_sent = self.last_request == Some(Request::Deregister) && !self.is_request_lost;
+        match self.deregistration {
+            None => self.deferred_registration.take(),
+            Some(_) => {
+                (self.has_answered && (is_renewal || !is_sent)).then_some(Request::Deregister)
+            }
+        }
     }
 
     pub(crate) fn count_granted_provisional_segments(&self) -> usize {
@@ -95,7 +147,7 @@ impl AreaState {
 
     /// Whether a stop or a recall of this area rules out an extension in any area.
     pub(crate) fn bars_extension(&self) -> bool {
-        self.is_stopping() || self.is_recalled
+        self.is_stopping() || (self.is_recalled && !self.held_blocks.is_empty())
     }
 
     /// Whether a held block has a stop or an unproven switch. Only this area can tell which, and it
@@ -113,9 +165,9 @@ impl AreaState {
             && self.held_blocks.iter().map(|held| &held.segment).eq(path)
     }
 
-    /// Whether the area is known to have no block, ticket or removal of the train.
+    /// Whether the area is known to have no block, ticket, removal or ended journey of the train.
     pub(crate) fn is_idle(&self) -> bool {
-        !self.is_removed && self.is_settled_at(&[])
+        !self.is_removed && self.deregistration.is_none() && self.is_settled_at(&[])
     }
 
     pub(crate) fn record_request(&mut self, now_us: u64, request: &Request) {
@@ -128,6 +180,14 @@ impl AreaState {
     /// The held blocks stay until the next reply, since the train may be braking in them.
     pub(crate) fn record_recovery(&mut self) {
         (self.has_answered, self.is_request_lost) = (false, self.last_request.is_some());
+        if self.last_request == Some(Request::Deregister) {
+            self.deregistration = Some(Deregistration::Requested);
+        }
+    }
+
+    /// Whether the area may get a request for the application's move.
+    pub(crate) fn takes_requests(&self) -> bool {
+        self.has_answered && self.deregistration.is_none()
     }
 
     pub(crate) fn is_claiming(&self) -> bool {
@@ -167,12 +227,20 @@ impl AreaState {
     pub(crate) fn record_reply(&mut self, reply: &TrainReply) {
         (self.has_answered, self.has_restored_stop) = (true, false);
         self.held_blocks.clone_from(&reply.authority);
+        self.has_listed_blocks = !reply.authority.is_empty();
         (self.is_removed, self.has_stop_order) = (reply.is_removed, reply.stop_order.is_some());
         if reply.outcome == Outcome::Described {
+            let has_blocks = self.has_listed_blocks;
+            (self.deregistration).take_if(|it| *it == Deregistration::Restored && has_blocks);
             // The last request may still execute.
             return self.drop_omitted_blocks();
         }
         self.unanswered_since_us = None;
+        match (&self.last_request, reply.outcome) {
+            (Some(Request::Release { .. }), Outcome::Accepted(_)) => self.unused_segments.clear(),
+            (Some(Request::Deregister), Outcome::Accepted(_)) => self.deregistration = None,
+            _ => {}
+        }
         let path = self
             .last_request
             .as_ref()

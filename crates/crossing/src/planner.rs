@@ -3,7 +3,7 @@
 use vumara_authority::{Detection, MAX_PATH_LENGTH, Outcome, Request, SegmentId, TrainReply};
 use vumara_layout::{AreaId, NetworkSegment};
 
-use crate::area::{AreaState, PartState, contains_link};
+use crate::area::{AreaState, Deregistration, PartState, contains_link};
 use crate::stretch::{Part, Stretch, find_stretch};
 
 /// How long an area may leave requests unanswered before the train stops claiming track for it.
@@ -53,22 +53,20 @@ impl Planner {
     ) -> Vec<(AreaId, Request)> {
         self.replace_path(path, None);
         self.end_attempt();
-        let mut requests = Vec::new();
         for (area, state) in (0..).map(AreaId).zip(&mut self.areas) {
             let segments = path.iter().filter(|it| it.area == area);
             let path = Vec::from_iter(segments.map(|it| it.segment));
             if !path.is_empty() {
-                let request = Request::Register { path };
+                state.deferred_registration = Some(Request::Register { path });
                 state.provisional_segments.clear();
-                state.record_request(now_us, &request);
-                requests.push((area, request));
+                state.unused_segments.clear();
             }
         }
-        requests
+        self.plan_requests(now_us, true)
     }
 
     /// Returns the requests for the application's move on `path`, whose `marks` are as in
-    /// [`Request::Move`].
+    /// [`Request::Move`]. An empty path deregisters in every area.
     ///
     /// # Panics
     /// If `path` has an unknown area, or over [`MAX_PATH_LENGTH`] segments.
@@ -78,6 +76,12 @@ impl Planner {
         path: &[NetworkSegment],
         marks: u64,
     ) -> Vec<(AreaId, Request)> {
+        let is_repetition = self.path.is_empty() && self.marks.is_some();
+        if path.is_empty() && !is_repetition {
+            for state in &mut self.areas {
+                state.deregistration = Some(Deregistration::Requested);
+            }
+        }
         self.replace_path(path, Some(marks));
         for part in &self.parts {
             let state = &mut self.areas[part.area.index()];
@@ -125,6 +129,7 @@ impl Planner {
                 self.areas[part.area.index()].provisional_segments.clear();
             }
         }
+        (self.areas.iter_mut()).for_each(AreaState::update_unused_segments);
         self.plan_requests(now_us, false)
     }
 
@@ -153,6 +158,11 @@ impl Planner {
         !state.has_answered || state.unanswered_since_us.is_some()
     }
 
+    /// Returns whether the newest reply of `area` lists a block, whose release it has thus not answered.
+    pub fn has_listed_blocks(&self, area: AreaId) -> bool {
+        self.get_area(area).has_listed_blocks
+    }
+
     /// Returns from when `area` counts as silent, unless it answers first.
     pub fn find_silence_deadline(&self, area: AreaId) -> Option<u64> {
         let state = self.get_area(area);
@@ -174,6 +184,18 @@ impl Planner {
     pub fn find_stop_to_store(&self, area: AreaId) -> Option<bool> {
         let is_stopping = self.get_area(area).is_stopping();
         (is_stopping || !self.is_unanswered(area)).then_some(is_stopping)
+    }
+
+    /// Makes `area` get a deregistration that an earlier process could not deliver, unless the train
+    /// holds a block there. Call it before the first request.
+    pub fn restore_deregistration(&mut self, area: AreaId) {
+        let state = &mut self.areas[area.index()];
+        state.deregistration = (!state.has_answered).then_some(Deregistration::Restored);
+    }
+
+    /// Returns whether `area` has yet to accept a deregistration, which a later process must restore.
+    pub fn is_deregistering(&self, area: AreaId) -> bool {
+        self.get_area(area).deregistration.is_some()
     }
 
     /// Returns an area whose stop order or removal applies to the train.
@@ -215,6 +237,11 @@ impl Planner {
         assert!(path.len() <= MAX_PATH_LENGTH, "path_length={}", path.len());
         path.clone_into(&mut self.path);
         self.marks = marks;
+        (self.areas.iter_mut()).for_each(|state| state.deferred_registration = None);
+        let borders = path.windows(2).filter(|pair| pair[0].area != pair[1].area);
+        for it in borders.flatten().rev() {
+            self.areas[it.area.index()].border_segment = Some(it.segment);
+        }
     }
 
     /// Blocks that are still provisional are then given back.
@@ -225,13 +252,21 @@ impl Planner {
     }
 
     fn plan_requests(&mut self, now_us: u64, is_renewal: bool) -> Vec<(AreaId, Request)> {
+        let mut requests = Vec::new();
+        for (area, state) in (0..).map(AreaId).zip(&mut self.areas) {
+            if let Some(request) = state.take_journey_request(is_renewal) {
+                state.record_request(now_us, &request);
+                requests.push((area, request));
+            }
+        }
         let Some(marks) = self.marks else {
-            return Vec::new();
+            return requests;
         };
         self.mark_stale_segments(marks);
         if self.is_path_unheld() {
             self.end_attempt();
-            return Vec::from_iter(self.plan_refused_move(now_us, is_renewal));
+            requests.extend(self.plan_refused_move(now_us, is_renewal));
+            return requests;
         }
         let stretch = Some(find_stretch(&self.areas, &self.path, marks))
             .filter(|stretch| !self.is_stretch_barred(stretch))
@@ -242,9 +277,8 @@ impl Planner {
             self.parts.clone_from(&stretch.parts);
         }
         self.begin_attempt();
-        let mut requests = Vec::new();
         for area in (0..self.areas.len() as u32).map(AreaId) {
-            if !self.get_area(area).has_answered || !self.needs_area(area) {
+            if !self.get_area(area).takes_requests() || !self.needs_area(area) {
                 continue;
             }
             let request = self.build_request(area, &stretch, marks);
@@ -285,7 +319,7 @@ impl Planner {
     /// Obtains a certified refusal of such a path, once its areas have answered. An `Enter` would
     /// release the train's blocks.
     fn plan_refused_move(&mut self, now_us: u64, is_renewal: bool) -> Option<(AreaId, Request)> {
-        if (self.path.iter()).any(|it| !self.get_area(it.area).has_answered) {
+        if (self.path.iter()).any(|it| !self.get_area(it.area).takes_requests()) {
             return None;
         }
         let area = self.path[0].area;
@@ -361,6 +395,7 @@ impl Planner {
         for part in &self.parts {
             let state = &mut self.areas[part.area.index()];
             state.provisional_segments.clone_from(&part.segments);
+            state.unused_segments.clone_from(&part.segments);
             state.part_state = PartState::Obstructed;
         }
     }
@@ -374,11 +409,11 @@ impl Planner {
             || state.has_failed_release;
         let part_index = (stretch.parts.iter()).position(|part| part.area == area);
         let Some(part_index) = part_index.filter(|_| !is_giving_back) else {
-            let (mut path, marks) = self.select_segments(area, usable_end, 0);
+            let (mut path, _) = self.select_segments(area, usable_end, 0);
             if path.is_empty() && !self.path.is_empty() {
-                path.extend(state.find_stopped_segment());
+                path = state.list_stopped_segments();
             }
-            return Request::Enter { path, marks };
+            return state.build_release(path);
         };
         let mark_index = (self.path[..=stretch.mark_index].iter().rposition(is_own))
             .expect("the area has a part");

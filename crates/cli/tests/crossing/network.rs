@@ -199,8 +199,18 @@ impl RunningNetwork {
 
     /// Sends `command` to `area` as dispatcher 0 of `home_area`.
     pub fn send_command(&self, home_area: u32, area: u32, command: &Command) -> CommandReply {
+        self.send_command_as(0, home_area, area, command)
+    }
+
+    pub fn send_command_as(
+        &self,
+        index: u32,
+        home_area: u32,
+        area: u32,
+        command: &Command,
+    ) -> CommandReply {
         let service: &ServiceConfig = &self.config.services[area as usize];
-        let key_file = self.directories[home_area as usize].get_dispatcher_key_file(0);
+        let key_file = self.directories[home_area as usize].get_dispatcher_key_file(index);
         let keys = read_device_keys(&key_file, service.cluster.id)
             .unwrap()
             .remove(0);

@@ -1,11 +1,11 @@
-//! Stop orders near a border.
+//! Stop orders near a border, and what else a train stores.
 
 use std::time::Duration;
 
 use vumara_authority::{
     BlockId, Command, CommandReply, Outcome, Restriction, RestrictionId, TrainId,
 };
-use vumara_client::{NetworkClientError, NetworkTrainClient};
+use vumara_client::{NetworkClientError, NetworkRequest, NetworkTrainClient};
 use vumara_layout::AreaId;
 
 use crate::network::{RunningNetwork, create_line};
@@ -157,4 +157,40 @@ fn stored_stop_applies_without_the_keys_of_its_area() {
         error,
         Err(NetworkClientError::DifferentTrains { .. })
     ));
+}
+
+#[test]
+fn deregistration_ends_a_passage_in_a_dead_area_after_a_restart() {
+    let mut network = RunningNetwork::start(&create_line(&[0, 0, 1]), 1);
+    let mut train = Train::register(&network, 0, 1, 0..=1, u64::MAX);
+    let passage = Command::PermitPassage {
+        train: TrainId(0),
+        blocks: vec![BlockId(0)],
+        speed_kmh: 20,
+        closure: None,
+        giver: None,
+    };
+    let has_passage = |network: &RunningNetwork| {
+        let reply = network.send_command(1, 1, &Command::ListPassages { train: TrainId(0) });
+        reply
+            != CommandReply::Passages {
+                entries: Vec::new(),
+            }
+    };
+    for dispatcher in [0, 1] {
+        network.send_command_as(dispatcher, 1, 1, &passage);
+    }
+    assert!(has_passage(&network));
+    network.kill_area(1);
+    let (path, marks) = (Vec::new(), 0);
+    (train
+        .client
+        .send_request(&NetworkRequest::Move { path, marks }, TIMEOUT))
+    .unwrap();
+    train = train.restart_after_exit(&network);
+    network.start_area(1);
+    wait_until("the passage has ended", || {
+        train.client.run_for(Duration::from_millis(100)).unwrap();
+        !has_passage(&network)
+    });
 }

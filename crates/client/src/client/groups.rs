@@ -62,7 +62,7 @@ impl Client {
             };
             sensor.handle_acknowledgement(
                 now,
-                replica,
+                connection,
                 self.cluster.epoch,
                 &received,
                 &mut self.outbox,

@@ -50,7 +50,10 @@ impl Client {
         connection: ConnectionId,
         frame: &AnswerFrame<'_>,
     ) -> Result<(), ConnectionError> {
-        let handle = (self.find_signed_session(frame.device)?).map(|session| session.handle);
+        // Votes are discarded by group, so another group's connection must not cast any.
+        let handle = (self.find_signed_session(frame.device)?)
+            .filter(|session| session.group == connection.group)
+            .map(|session| session.handle);
         let (replica, checker, outbox) = (connection.replica, &mut self.checker, &mut self.outbox);
         match handle {
             Some(DeviceHandle::Train(it)) => {
@@ -148,7 +151,7 @@ impl Client {
         mut is_ready: bool,
         mut bytes: &[u8],
     ) -> Result<Vec<u8>, ConnectionError> {
-        let (replica, mut run) = (connection.replica, AcknowledgementRun::new());
+        let mut run = AcknowledgementRun::new();
         while let (start, Some(frame)) = (bytes, ReplicaFrame::parse(&mut bytes)?) {
             let connections = &mut self.outbox.connections;
             match frame {
@@ -162,11 +165,11 @@ impl Client {
                 ReplicaFrame::Hello(_) => return Err(ConnectionError::UnexpectedFrame),
                 ReplicaFrame::Link(frame) => {
                     // The link may replace the key under which these were admitted.
-                    self.handle_acknowledgements(now, replica, &mut run);
+                    self.handle_acknowledgements(now, connection, &mut run);
                     self.handle_link(now, connection, &frame)?
                 }
                 ReplicaFrame::RecoveryPart(part) => {
-                    self.handle_acknowledgements(now, replica, &mut run);
+                    self.handle_acknowledgements(now, connection, &mut run);
                     let epoch = self.cluster.epoch;
                     self.handle_recovery_part(now, connection, &part)?;
                     if self.cluster.epoch != epoch {
@@ -194,13 +197,13 @@ impl Client {
                         self.handle_votes(now, connection, frame, &mut run)?;
                     }
                     if let ReplicaFrame::Receipt(receipt) = frame {
-                        self.handle_acknowledgements(now, replica, &mut run);
+                        self.handle_acknowledgements(now, connection, &mut run);
                         self.handle_receipt(now, connection, receipt);
                     }
                 }
             }
         }
-        self.handle_acknowledgements(now, replica, &mut run);
+        self.handle_acknowledgements(now, connection, &mut run);
         Ok(bytes.to_vec())
     }
 
@@ -225,7 +228,7 @@ impl Client {
                     });
                 }
                 if run.is_full() {
-                    self.handle_acknowledgements(now, connection.replica, run);
+                    self.handle_acknowledgements(now, connection, run);
                 }
                 Ok(())
             }
@@ -237,7 +240,7 @@ impl Client {
             ReplicaFrame::SessionHint(hint) => self.handle_session_hint(now, connection, hint),
             ReplicaFrame::Notification(frame) => {
                 // These may settle the reports that the notification would supersede.
-                self.handle_acknowledgements(now, connection.replica, run);
+                self.handle_acknowledgements(now, connection, run);
                 self.handle_notification(now, connection, &frame)
             }
             ReplicaFrame::Occupation(frame) => self.handle_occupations(now, connection, &frame),
@@ -249,9 +252,10 @@ impl Client {
     fn handle_acknowledgements(
         &mut self,
         now: Micros,
-        replica: ReplicaId,
+        connection: ConnectionId,
         run: &mut AcknowledgementRun,
     ) {
+        let replica = connection.replica;
         let Outbox {
             connections,
             events,
@@ -284,7 +288,7 @@ impl Client {
         drop(votes);
         for received in run.iter() {
             let sensor = &mut self.sensors[received.sensor_index];
-            sensor.handle_acknowledgement(now, replica, epoch, received, &mut self.outbox);
+            sensor.handle_acknowledgement(now, connection, epoch, received, &mut self.outbox);
         }
         run.clear();
     }

@@ -80,8 +80,12 @@ impl NetworkTrainClient {
                 class.and_then(|it| area_client.get_cluster().roster.get_device_id(it));
             if let Some(device) = devices.get(&area).copied().or(listed_device) {
                 let blocks = store.load_blocks(area_client, device);
+                let is_deregistering = store.has_deregistration(area_client, device);
                 if store.has_stop(area_client, device) {
                     client.restore_stop(train, area);
+                }
+                if is_deregistering {
+                    client.restore_deregistration(train, area);
                 }
                 client.restore_blocks(train, area, blocks);
             }
@@ -157,6 +161,8 @@ impl NetworkTrainClient {
             {
                 store.save_stop(client, device, is_stopping)?;
             }
+            let is_pending = self.client.get_planner(self.train).is_deregistering(area);
+            store.save_deregistration(client, device, is_pending)?;
             if is_answered {
                 let blocks = self.client.list_blocks_to_store(self.train, area);
                 store.save_blocks(client, device, blocks)?;
@@ -213,8 +219,15 @@ impl NetworkTrainClient {
         (self.client).send_request(read_monotonic_us(), self.train, request)?;
         self.path_areas = path_areas;
         self.replies.clear();
+        // This also stores a deregistration, even if the call waits for nothing.
+        self.run_once(0)?;
         loop {
             self.check_path_areas()?;
+            let is_required = |&area: &AreaId| {
+                self.path_areas.is_empty() && self.get_planner().has_listed_blocks(area)
+            };
+            (self.client.get_network().area_ids().filter(is_required))
+                .try_for_each(|area| self.check_area(area))?;
             let (unanswered_areas, end_us) = self.find_unanswered_areas(is_registration);
             let now = read_monotonic_us();
             match unanswered_areas.first() {
@@ -245,7 +258,7 @@ impl NetworkTrainClient {
         }));
         let may_succeed = match (is_registration, is_deregistration) {
             (true, _) => false,
-            (_, true) => areas.iter().all(|&area| self.get_reply(area).is_none()),
+            (_, true) => !areas.iter().any(|&area| planner.has_listed_blocks(area)),
             _ => (self.path_areas.iter()).any(|area| self.replies.contains_key(area)),
         };
         let deadlines = areas.iter().map(|&it| planner.find_silence_deadline(it));

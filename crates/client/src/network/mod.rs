@@ -175,6 +175,12 @@ impl NetworkClient {
         self.trains[train.0 as usize].planner.restore_stop(area);
     }
 
+    /// Like [`Self::restore_stop`], for [`crate::LinkStore::has_deregistration`] and
+    /// [`Planner::is_deregistering`].
+    pub fn restore_deregistration(&mut self, train: NetworkTrainHandle, area: AreaId) {
+        (self.trains[train.0 as usize].planner).restore_deregistration(area);
+    }
+
     /// Adopts what an earlier process last knew of the blocks of `train` in `area`, until that area
     /// answers. Call it after [`Self::add_train`] with [`crate::LinkStore::load_blocks`]. Without it, a
     /// train that starts with its rear in a dead area has no permission.
@@ -217,6 +223,9 @@ impl NetworkClient {
         for area in self.network.area_ids() {
             if self.get_planner(train).find_stop_to_store(area) == Some(true) {
                 planner.restore_stop(area);
+            }
+            if self.get_planner(train).is_deregistering(area) {
+                planner.restore_deregistration(area);
             }
             stored_blocks.push((area, self.list_blocks_to_store(train, area)));
         }

@@ -1,5 +1,6 @@
 //! The planner against the reference model of the rules, in virtual time.
 
+mod journeys;
 mod recoveries;
 mod scripts;
 mod traffic;

@@ -7,7 +7,7 @@ use vumara_layout::AreaId;
 
 use crate::world::{LIFETIME_MS, STEP_MS, World};
 
-const STOP_ALL: Command = Command::Impose {
+pub const STOP_ALL: Command = Command::Impose {
     id: RestrictionId(0),
     restriction: Restriction::StopAll,
 };
@@ -16,7 +16,7 @@ const LIFT: Command = Command::Lift {
 };
 
 /// Returns a line whose blocks lie in `areas`, with train 0 registered in block 0.
-fn start_line(areas: &[u32]) -> World {
+pub fn start_line(areas: &[u32]) -> World {
     start_line_with(areas, |_| {})
 }
 
@@ -31,7 +31,7 @@ fn start_line_with(areas: &[u32], configure: impl FnOnce(&mut World)) -> World {
 }
 
 /// Puts `train` on the path through `occupied`, and asks for that through `boundaries` for 2 s.
-fn run_move(
+pub fn run_move(
     world: &mut World,
     train: usize,
     occupied: impl IntoIterator<Item = u32>,
@@ -195,6 +195,20 @@ fn deregistration_under_a_stop_releases_every_block() {
     world.run_steps(2);
     run_move(&mut world, 0, 0..=1, [], 0);
     assert_eq!(world.count_held_blocks(0), [0, 0]);
+}
+
+#[test]
+fn stop_outlasts_a_deregistration_that_its_area_has_not_answered() {
+    let mut world = start_line(&[0, 0, 1]);
+    assert_eq!(run_move(&mut world, 0, 0..=1, 0..=3, u64::MAX), 3);
+    world.send_command(0, &STOP_ALL);
+    world.run_steps(2);
+    world.areas[0].dead_until_ms = u64::MAX;
+    run_move(&mut world, 0, 2..=3, [], 0);
+    world.register(0, &world.build_path(2..=3));
+    assert_eq!(run_move(&mut world, 0, 2..=3, 2..=3, 1), 0);
+    world.areas[0].dead_until_ms = 0;
+    assert_eq!(run_move(&mut world, 0, 2..=3, 2..=3, 1), 1);
 }
 
 #[test]

@@ -358,8 +358,10 @@ impl World {
             let session = &mut train.sessions[area_index];
             if std::mem::take(&mut session.is_notified)
                 && let Some(
-                    request
-                    @ (Request::Enter { .. } | Request::Claim { .. } | Request::Wait { .. }),
+                    request @ (Request::Enter { .. }
+                    | Request::Claim { .. }
+                    | Request::Wait { .. }
+                    | Request::Release { .. }),
                 ) = &session.last_request
                 && !request.get_path().is_empty()
             {
