@@ -124,5 +124,6 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [figures-parallel-sets](figures-parallel-sets.md): every run behind the first figures of parallel sets.
 - [figures-before-notifications](figures-before-notifications.md): the figures of the release at b7aab04.
 - [figures-0.4.0](figures-0.4.0.md): the commits behind the manual's figures.
+- [figures-0.5.0](figures-0.5.0.md): what the fixes of halts and wrong answers cost.
 - [figures-earlier-build](figures-earlier-build.md): the manual's figures of an earlier build.
 - [load-on-one-machine](load-on-one-machine.md): the highest load on one machine, and what limits it.
