@@ -240,6 +240,8 @@ fn damaged_foreign_and_unconfirmed_backups_are_refused() {
     if std::os::unix::fs::chown(root.join("foreign"), Some(54_321), None).is_ok() {
         let output = run_line(root, "restore saved --output foreign --offline");
         assert_refused(&output, &["belongs to uid=54321"]);
+        let output = run_line(root, "backup foreign --output other");
+        assert_refused(&output, &["has uid=54321: run this command as that user"]);
     }
     fs::remove_file(root.join("replica-0/replica.key")).unwrap();
     assert_refused(

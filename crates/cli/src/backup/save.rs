@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use vumara_config::{ClusterConfig, FormatVersion};
+use vumara_recovery::ServiceOwner;
 use vumara_server::{ReplicaConfig, read_stored_cluster};
 
 use super::store::{Index, Store};
@@ -49,6 +50,8 @@ fn check_previous_index(store: &Store, previous: &Index, index: &Index) -> Resul
 pub fn run_backup(arguments: BackupArguments) -> Result<()> {
     let directory = &arguments.directory;
     let replica_file = directory.join(REPLICA_FILE);
+    // The directory's owner chooses every path that is read below.
+    ServiceOwner::find_for_paths(&[&replica_file]).refuse_root(directory)?;
     let replica = (replica_file.exists())
         .then(|| ReplicaConfig::load(&replica_file).map(|it| it.resolve_paths(&replica_file)))
         .transpose()?;
