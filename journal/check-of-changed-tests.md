@@ -189,3 +189,30 @@ It only read the changes, and seeded no defect. It restored none of the weaker o
 | `seed_with_a_late_report_after_an_outage_keeps_the_deadline` | It passed at `04cd1097`, and is now an expected failure. | **Weaker.** The README lists the miss, which is not fixed. |
 
 The author of none of them read the diffs of "Changes against races", and agrees with that list. The changes for a recovery's stop, and the last three rows of [flaky-tests](flaky-tests.md#causes), had no second reader.
+
+## The changes for 0.5.0
+
+Two model testers that wrote none of these changes read every changed or removed line of the tests, scenarios and seeds.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `simulator/tests/seeds.rs`, `seed_with_slow_execution_requests_one_observation_per_notification` | `should_panic` removed, and the comment still says that the cause is not traced | **Weaker.** The known bug has lost its only reproduction here, and no fix is named. Find another seed, or trace it. |
+| `execution/tests/replica/{reconfiguration,time,takeover}.rs` | `V4` replaced by `V5` in each list of versions | As strict for the current rules. **Weaker for version 4:** V2 and V3 stay in these lists, but the frozen V4 has left them. `V4` has since been restored. |
+| `conformance/tests/switch_monitor.rs`, `old_proof_does_not_stop_a_train_inside_its_block` | An expected failure on `!is_stopped` became assertions on the mask | **Weaker alone:** the reply still has `is_stopped`, which it does not assert, and a 0.4.0 client still stops. Since d13fc431, `client/tests/tunnels.rs` has such replies. |
+| `recovery/src/tests/keys.rs`, `no_two_quorums_sign_different_manifests_of_one_epoch` | The second key signs later, so that the key records miss the epoch | As strict for the key files. |
+| `tests/cases/lost_change_prolongs_permission.py` | Also rolls back the provisioning records | As strict. It keeps the short fence that the case needs. |
+| `execution/tests/replica/time.rs`, `command_passes_a_fence_only_if…` | Never fenced became fenced exactly if `wait_s > 2` | As strict, for the new rule 24. |
+| `checker/tests/test_switches.py`, "withheld block" | Starts from a proven block; the old start expects `Execute` | As strict, for the new rule 23. |
+| `cli/tests/recover_running.rs` | Expects the refusal only after deleting `changes.bin` | As strict: the kept link is asserted, and `export-layout` is added. |
+| `recovery/src/tests/manifest.rs` | The later epoch's survivor gets a manifest | As strict. Unsigned epochs are now refused. |
+| `history/tests/checker/workload.rs` | `WithdrawOnSight` is drawn a third as often, beside 2 new commands | Equivalent. |
+| `execution/tests/replica/failures.rs` | A critical input is `WithdrawYield` instead of `ShowBlock` | As strict, given that 1244015a exempts queries on purpose. |
+| `python/tests/test_distance.py` | An offset beyond the block is no longer refused | Looser on purpose. It can only shorten the distance. |
+| `client/tests/{rules,controller}.rs`, `python/tests/device_model.py` | No permission until a reversal is answered; no position while moving | Stricter. |
+| `crossing/tests/crossing/scripts.rs`, `python/tests/test_network.py` | A restarted train's permission includes its stored rear | As strict. The model in `world.rs` stores each reply at once, so it cannot show a lost write. |
+| `python/tests/test_network_dispatcher.py`, `cli/tests/crossing/dispatcher.rs` | Fewer holdings count as covered; a removal also stops the train elsewhere | Stricter. |
+| `cli/tests/{recover,recover_running}.rs`, `client/tests/reports.rs` | A real position instead of all segments | As strict or stricter. |
+| `cli/tests/crossing/changes.rs` | The count of stored links omits `.blocks` files | As strict. |
+| Storage, observer, protocol, ledger, `upgrade.rs`, `released_version_3.rs` | Format numbers raised; the vector of version 4 is kept | As strict. |
+| `monitor/tests.rs`, `cut_off_epoch.rs`, other client tests | New signatures or messages | Equivalent. |
+| `history/tests/checker/random_histories.rs` | Two more seeds | Stricter. |

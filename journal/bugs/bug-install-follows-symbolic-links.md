@@ -6,9 +6,9 @@
 
 **Cause.** Root opened and changed the owner of paths that the replica controls, including all in `replica.toml`.
 
-**Fix.** `collect` and `install` read their own inputs as root, and access the replica's files on a thread that has become its user. Root changes the owner only of a new mount point, through a descriptor. `upgrade stage` and `upgrade pin` refuse root. `O_NOFOLLOW` alone was rejected, since it leaves the paths in `replica.toml`.
+**Fix.** `collect` and `install` read their own inputs as root, and access the replica's files on a thread that has become its user. Root changes the owner only of a new mount point, through a descriptor. `upgrade stage`, `upgrade pin` and `backup` refuse root. `O_NOFOLLOW` alone was rejected, since it leaves the paths in `replica.toml`.
 
-**Test.** `recovery/src/tests/owners.rs`, which shows the privileges only when root runs it.
+**Test.** `recovery/src/tests/owners.rs` and `cli/tests/backup.rs`, which show the privileges only when root runs them.
 
 **Cost.** The replica's user must be able to reach its directory by the absolute path, as its service does.
 
