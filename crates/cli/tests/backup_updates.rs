@@ -153,10 +153,19 @@ fn start_observer(root: &Path, max_log_mib: u32) -> ChildProcess {
 fn record_segments(cluster: &LocalCluster, count: usize, max_log_mib: u32) {
     let root = &cluster.directory.0;
     let _observer = start_observer(root, max_log_mib);
-    wait_until("the log has enough segments", || {
-        cluster.assert_path_is_held();
-        list_segments(&root.join("observer/audit")).is_ok_and(|files| files.len() >= count)
-    });
+    let list_sizes = || {
+        let files = list_segments(&root.join("observer/audit")).unwrap_or_default();
+        Vec::from_iter((files.iter()).map(|it| it.path.metadata().map_or(0, |it| it.len())))
+    };
+    // The rate of batches depends on the machine's load, so only a log that stops growing fails.
+    let mut sizes = list_sizes();
+    while sizes.len() < count {
+        wait_until("the log has grown", || {
+            cluster.assert_path_is_held();
+            list_sizes() != sizes
+        });
+        sizes = list_sizes();
+    }
 }
 
 fn create_observed_cluster() -> LocalCluster {
