@@ -16,8 +16,6 @@ use vumara_protocol::{
 
 /// The owner's set stands for the fifth signature.
 pub const NOTARIZATION_QUORUM: usize = AGREEMENT_QUORUM - 1;
-/// From this ballot on, a replica votes yes only after the ballot's coordinator has, or is overdue.
-pub const FIRST_COORDINATED_BALLOT: Ballot = 4;
 
 /// Returns whether `ballot` proposes to include the set.
 pub const fn proposes_inclusion(ballot: Ballot) -> bool {
@@ -138,9 +136,14 @@ impl Instance {
         (index.map_or(1, |index| index as Ballot + 2)).min(MAX_BALLOT)
     }
 
+    /// Returns whether 5 replicas have voted no in `ballot`.
+    pub fn is_rejected(&self, ballot: Ballot) -> bool {
+        self.get_tally(ballot).no.len() >= AGREEMENT_QUORUM
+    }
+
     /// Returns whether a yes vote in `ballot` is safe.
     pub fn has_evidence(&self, ballot: Ballot) -> bool {
-        let is_rejected = |earlier| self.get_tally(earlier).no.len() >= AGREEMENT_QUORUM;
+        let is_rejected = |earlier| self.is_rejected(earlier);
         (1..ballot).rev().step_by(2).all(is_rejected)
             && (!proposes_inclusion(ballot) || self.get_notarized().is_some())
     }

@@ -6,12 +6,14 @@
 pub mod agreement;
 mod clocks;
 mod confirmation;
+pub mod coordination;
 mod elapsed_clock;
 mod evidence;
 mod finality;
 mod first_batch_budget;
 mod flow;
 mod interface;
+mod late_bound;
 mod ledger;
 mod lister;
 mod listing_window;

@@ -69,16 +69,15 @@ pub enum Message {
     Request(Request),
     /// The response to a `Request`.
     Response(Response),
-    /// How the coordinator of a ballot will vote. It precedes the sync, so that no timeout has to
-    /// cover the coordinator's disk.
+    /// The sender's [intents](crate::coordination) in a ballot. An owner can be in both masks.
     Proposal {
         /// The tick.
         tick: u64,
         /// The ballot.
         ballot: Ballot,
-        /// The owners for which it has evidence, which it has just sent.
+        /// The owners for which it supports a yes. It has sent the evidence.
         yes: ReplicaMask,
-        /// The owners for which it has none.
+        /// The owners for which it supports a no.
         no: ReplicaMask,
     },
     /// From the sender's execution to the recipient's.

@@ -2,11 +2,12 @@
 //!
 //! Every value that comes from peers is ranked so that it lies between those of correct replicas.
 
+use crate::late_bound::{LateBound, TickOutcome};
 use crate::message::Heartbeat;
 use crate::peers::Peers;
 use crate::ranking::{ReplicaList, find_third_highest};
 use crate::timing::{
-    EMPTY_BATCH_INTERVAL, MAX_HOP_BOUND, MAX_OPEN_TICKS, MAX_TICK_INTERVAL, MIN_TICK_INTERVAL,
+    EMPTY_BATCH_INTERVAL, MAX_LATE_BOUND, MAX_OPEN_TICKS, MAX_TICK_INTERVAL, MIN_TICK_INTERVAL,
     TICKS_IN_FLIGHT, compute_hop_bound,
 };
 use crate::{MILLISECOND, Micros, Settings};
@@ -52,6 +53,7 @@ pub(crate) struct TickClock {
     latency: Micros,
     /// The hop bound that this replica's own links call for.
     own_hop_bound: Micros,
+    late_bound: LateBound,
     /// How far exclusions of this replica's sets raise `own_hop_bound`. It is relative to the bound
     /// for a quorum, because faulty peers can raise that during a partition.
     extension: u64,
@@ -86,6 +88,7 @@ impl TickClock {
             updated_at: now,
             latency: 0,
             own_hop_bound: settings.min_hop_bound_us,
+            late_bound: LateBound::default(),
             extension: 0,
             excess_round_trip: 0,
             extended_tick: 0,
@@ -161,6 +164,27 @@ impl TickClock {
         }
     }
 
+    /// See [`LateBound::record_tick`].
+    pub(crate) fn record_outcome(&mut self, now: Micros, outcome: TickOutcome) {
+        (self.late_bound).record_tick(now, outcome, self.get_listing_tick(), self.own_hop_bound);
+    }
+
+    /// Returns [`TickOutcome::echoer_bound`]. `compute_round_trip` is called only if that matters.
+    pub(crate) fn compute_echoer_bound(
+        &self,
+        compute_round_trip: impl FnOnce() -> Micros,
+    ) -> Micros {
+        match self.late_bound.get_bound() {
+            0 => 0,
+            _ => compute_hop_bound(self.settings.min_hop_bound_us, compute_round_trip()),
+        }
+    }
+
+    /// Returns the hop bound that this replica states to its peers.
+    fn get_stated_bound(&self) -> Micros {
+        self.own_hop_bound.max(self.late_bound.get_bound())
+    }
+
     /// Returns the common interval, moved a little toward the one that the pace and the latency call for.
     /// Faulty replicas can choose among these values, and unequal intervals make the clocks drift apart.
     fn compute_own_interval(&self) -> Micros {
@@ -223,11 +247,12 @@ impl TickClock {
         };
         self.own_hop_bound =
             (quorum_bound + quorum_bound * self.extension / FULL_EXTENSION).max(min_bound);
-        let bounds = list_sorted(self.own_hop_bound, &|_, heartbeat| {
-            heartbeat.hop_bound_us.into()
-        });
-        let common_bound = find_third_highest(bounds.into_iter()).unwrap_or(self.own_hop_bound);
-        self.hop_bound = common_bound.clamp(self.own_hop_bound, MAX_HOP_BOUND);
+        let listing_tick = self.get_listing_tick();
+        (self.late_bound).record_voters(peers.find_voters(now), listing_tick);
+        let stated_bound = self.get_stated_bound();
+        let bounds = list_sorted(stated_bound, &|_, heartbeat| heartbeat.hop_bound_us.into());
+        let common_bound = find_third_highest(bounds.into_iter()).unwrap_or(stated_bound);
+        self.hop_bound = common_bound.clamp(stated_bound, MAX_LATE_BOUND);
         // Faulty peers can state a high bound to distant replicas only, whose echoes would then be
         // late for the others. Two thirds of the quorum's bound still cover a hop.
         let applied_bounds = list_sorted(self.hop_bound, &|_, heartbeat| {
@@ -250,7 +275,7 @@ impl TickClock {
             sent_at: self.updated_at,
             clock_position: self.position,
             tick_interval_us: self.compute_own_interval() as u32,
-            hop_bound_us: self.own_hop_bound as u32,
+            hop_bound_us: self.get_stated_bound() as u32,
             applied_bound_us: self.hop_bound as u32,
             ..Heartbeat::default()
         }
@@ -261,6 +286,7 @@ impl TickClock {
 mod tests {
     use super::*;
     use crate::test_support::{create_identities, get_replica};
+    use crate::timing::MAX_HOP_BOUND;
 
     /// One peer is as far away as it can claim to be. During the partition every quorum includes it.
     #[test]

@@ -10,7 +10,8 @@
 //!
 //! - **Δ:** 5 ms plus 3/4 of a high quantile of the round trip to the fourth nearest peer; the
 //!   third highest among the replicas, if that is more. Heartbeats queue behind sets. Exclusions
-//!   raise a replica's value toward its farthest peer's, once per latency.
+//!   raise a replica's value toward its farthest peer's, once per latency. Ticks with under 5 sets
+//!   raise it further: see `late_bound`.
 //! - **I:** The pace, or if that is more a tenth of a tick's latency or of the ticks whose batches
 //!   wait for execution, up to 32 ms, or up to 9 ms for a distant peer; the midpoint of the third
 //!   highest and third lowest among the replicas. Beyond 24 open ticks it doubles every 2.
@@ -71,8 +72,13 @@ pub const HEARTBEAT_INTERVAL: Micros = 10 * MILLISECOND;
 /// See [`HEARTBEAT_INTERVAL`].
 pub const ROUND_TRIP_SAMPLE_COUNT: usize = 15;
 
-/// The highest hop bound. One hop of this length already uses a quarter of the deadline.
+/// The highest hop bound that round trips call for. One such hop uses a quarter of the deadline.
 pub const MAX_HOP_BOUND: Micros = 256 * MILLISECOND;
+/// Late sets raise the hop bound to this within a few ticks' latencies. Liars can do that during an
+/// outage, and an input that then needs 2 ticks still meets the deadline.
+pub const MAX_RAPID_LATE_BOUND: Micros = 112 * MILLISECOND;
+/// The highest hop bound. An echo then has a whole [`VOTE_LIFETIME`] for its round trip.
+pub const MAX_LATE_BOUND: Micros = VOTE_LIFETIME * 3 / 4;
 
 /// A peer without a heartbeat for this long is left out of the clock and the hop bound. It exceeds
 /// the time slices and disk stalls of a busy machine, and leaves most of the deadline.
@@ -142,13 +148,13 @@ pub fn compute_stall_timeout(hop_bound: Micros) -> Micros {
     SILENCE_TIMEOUT + compute_tick_timeout(hop_bound)
 }
 
-/// The last ballot of the first 3 coordinators, of which one is correct.
-pub const LAST_SHORT_BALLOT: Ballot = 9;
+/// The last ballot of the first rotation of the coordinators. A later one is reached only if the
+/// intent of every correct coordinator was late or lost for a correct replica.
+pub const LAST_SHORT_BALLOT: Ballot = 17;
 
 /// How long a replica waits for evidence in `ballot`, or for its coordinator. That takes one hop and
-/// the skew. After [`LAST_SHORT_BALLOT`] the timeouts double with each coordinator, until they
-/// exceed any delay.
+/// the skew. After [`LAST_SHORT_BALLOT`] the timeouts double with each ballot, so they exceed any
+/// delay, and a century, before the last one.
 pub fn compute_ballot_timeout(hop_bound: Micros, ballot: Ballot) -> Micros {
-    let doubling_count = ballot.saturating_sub(LAST_SHORT_BALLOT).div_ceil(2);
-    (2 * hop_bound) << doubling_count.min(20)
+    (2 * hop_bound) << ballot.saturating_sub(LAST_SHORT_BALLOT).min(42)
 }

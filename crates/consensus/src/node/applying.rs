@@ -3,6 +3,7 @@
 use super::Node;
 use crate::confirmation::{MAX_DECISION_COUNT, TickReport};
 use crate::finality::is_interim_tick;
+use crate::late_bound::TickOutcome;
 use crate::ledger::is_period_end;
 use crate::live_votes::compute_vote_id;
 use crate::outbox::Deferred;
@@ -97,6 +98,18 @@ impl Node {
         let own_set = tick.get_own_set().cloned();
         if own_set.is_some() && sets.iter().all(|set| set.owner != own) {
             self.clock.record_exclusion(number);
+        }
+        if own_set.is_some() {
+            let compute_round_trip = || {
+                let echoers: ReplicaList<_> = tick.find_own_set_echoers().iter().collect();
+                self.peers.compute_quorum_round_trip(&echoers)
+            };
+            let outcome = TickOutcome {
+                tick: number,
+                included_owners: sets.iter().map(|set| set.owner).collect(),
+                echoer_bound: self.clock.compute_echoer_bound(compute_round_trip),
+            };
+            self.clock.record_outcome(now, outcome);
         }
         let tick = self.ticks.open_tick(number);
         tick.is_applied = true;

@@ -2,7 +2,6 @@
 
 use super::Node;
 use crate::Micros;
-use crate::agreement::get_coordinator;
 use crate::confirmation::{MAX_DECISION_COUNT, TickReport};
 use crate::finality::REPEATED_VOTE_COUNT;
 use crate::message::{
@@ -80,8 +79,8 @@ impl Node {
                 no,
             } => {
                 require(ballot <= MAX_BALLOT, "a malformed proposal")?;
-                if sender == get_coordinator(tick, ballot) && self.is_tick_expected(now, tick) {
-                    self.ticks.update_tick(tick).add_proposal(ballot, yes, no);
+                if self.is_tick_expected(now, tick) {
+                    (self.ticks.update_tick(tick)).add_intents(sender, ballot, yes, no);
                 }
             }
             Message::Repair(requests) => self.handle_repair(now, sender, &requests)?,

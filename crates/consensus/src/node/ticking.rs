@@ -100,15 +100,15 @@ impl Node {
     /// While a needed replica abstains, too few sets can be notarized, so those ticks pass at once.
     /// It is needed if the others are too few, or if the cluster stalls in spite of them.
     fn skip_abstained_ticks(&mut self, now: Micros, last_tick: u64) {
-        let voters = self
-            .peers
-            .find_voters(now)
-            .iter()
-            .chain([self.identity.replica]);
-        let mut ticks: ReplicaList<_> = voters.map(|id| self.peers[id].abstained_tick).collect();
+        let voters = (self.peers.find_voters(now)).union(ReplicaMask::of(self.identity.replica));
+        let started_tick = (self.cursors.started_tick).max(self.ledger.get_applied_tick());
+        let get_tick = |id| match self.peers[id].skip_budget.has_tokens(now) {
+            true => self.peers[id].abstained_tick,
+            false => self.peers[id].abstained_tick.min(started_tick),
+        };
+        let mut ticks: ReplicaList<_> = voters.iter().map(get_tick).collect();
         ticks.sort_unstable();
-        // Skipped ticks start in a burst, which can itself make them short, so counting them would
-        // let a faulty abstainer repeat it for ever.
+        // Skipped ticks start in a burst, which can itself make them short.
         let is_short = self.cursors.is_applied_tick_short
             && self.ledger.get_applied_tick() > self.cursors.skipped_tick;
         let tick = match is_short || self.is_stalled(now) {
@@ -116,8 +116,13 @@ impl Node {
             false => ticks.get(AGREEMENT_QUORUM - 1),
         };
         let tick = tick.map_or(0, |tick| last_tick.min(*tick));
-        if tick > self.cursors.started_tick {
+        if tick > started_tick {
             self.cursors.skipped_tick = self.cursors.skipped_tick.max(tick);
+            for id in voters.iter() {
+                if self.peers[id].abstained_tick >= tick {
+                    (self.peers[id].skip_budget).spend_tokens(now, tick - started_tick);
+                }
+            }
         }
         // The sets that were sent in those ticks are excluded only after all timeouts.
         for number in self

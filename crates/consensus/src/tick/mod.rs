@@ -9,10 +9,11 @@
 //!
 //! If messages are late or lost, ballots may split. A late notarization still counts if under 2
 //! echoes differ, or 3 replicas voted yes. On any 5 votes a replica enters the next ballot, passes
-//! its evidence on, and votes no after 2Δ. From ballot 4 on it follows a rotating coordinator, or
-//! its own evidence if that one is silent. After 3 coordinators the timeouts double. What a tick
+//! its evidence on, and votes no after 2Δ. From ballot 4 on it votes and moves on only by the
+//! rules of [`crate::coordination`]. After 7 coordinators the timeouts double. What a tick
 //! lacks after 4Δ, or 2Δ without 5 echoes, is requested from all peers every Δ + 10 ms.
 
+mod intents;
 mod repair;
 mod sets;
 mod statements;
@@ -20,6 +21,7 @@ mod summary;
 mod voting;
 
 use crate::agreement::Decision;
+use crate::coordination::Intents;
 use crate::live_votes::{VoteId, compute_vote_id};
 use crate::message::{InputSet, MAX_STATEMENTS_PER_MESSAGE, Message};
 use crate::outbox::Outbox;
@@ -80,8 +82,11 @@ impl Context<'_> {
 struct Progress {
     /// Bit `b` is set if this replica has voted in ballot `b`, even if the vote is not yet durable.
     voted_ballots: u64,
-    /// Bit `b` is set if the coordinator of ballot `b` has proposed no, and if it has proposed yes.
-    proposed_ballots: [u64; 2],
+    /// The highest ballot in which its vote is durable.
+    durable_ballot: Ballot,
+    /// An earlier process may have stated intents up to this ballot. `None` before the first step.
+    forgotten_ballot: Option<Ballot>,
+    intents: Intents,
     first_ballot_ended_at: Option<Micros>,
     /// When it entered each ballot, from 2 on.
     entered_at: SmallVec<[Micros; 2]>,
@@ -204,6 +209,7 @@ impl Tick {
     pub(crate) fn add_logged_statement(&mut self, statement: Arc<TickStatement>) {
         if statement.signer == self.own {
             self.mark_voted(&statement.claim);
+            self.mark_durable(&statement.claim);
         }
         (self.statements).add_trusted(statement, ReplicaMask::ALL, true);
     }
@@ -348,6 +354,14 @@ impl Tick {
     /// Returns this replica's set, unless an earlier process sent it.
     pub(crate) fn get_own_set(&self) -> Option<&Arc<InputSet>> {
         self.sets.get_direct(self.own).map(|(_, set)| set)
+    }
+
+    /// Returns the peers that have echoed this replica's set.
+    pub(crate) fn find_own_set_echoers(&self) -> ReplicaMask {
+        let digest = self.sets.get_direct(self.own).map(|(digest, _)| digest);
+        let is_support =
+            |claim: &Claim| matches!(claim, Claim::Echo(echo) if echo[self.own.index()] == digest);
+        (self.find_signers(is_support)).difference(ReplicaMask::of(self.own))
     }
 
     /// Returns the highest ballot that any of the agreements has entered.

@@ -243,6 +243,7 @@ impl Tick {
         {
             outbox.send_message(recipient, Message::Set(set.clone()));
         }
+        self.resend_intents(recipient, outbox);
         self.send_statements(recipient, outbox, |held| match held.claim {
             Claim::Abstain => {
                 let awaited = request

@@ -5,7 +5,7 @@
 
 use super::summary::{ALL_CLAIMS, Summary, TIMELY_ECHOES};
 use crate::Micros;
-use crate::agreement::{FIRST_COORDINATED_BALLOT, Instance, NOTARIZATION_QUORUM, get_coordinator};
+use crate::agreement::{Instance, NOTARIZATION_QUORUM};
 use crate::message::{MAX_STATEMENTS_PER_MESSAGE, StatementId, get_statement_id};
 use crate::timing::VOTE_LIFETIME;
 use std::cell::LazyCell;
@@ -106,10 +106,6 @@ fn is_part_of_quorum(
         }
         Claim::Votes { ballot, yes, no } if yes.union(*no).contains(owner) => {
             let (own, all) = (held.get_tally(*ballot), possible.get_tally(*ballot));
-            let is_proposal = (FIRST_COORDINATED_BALLOT..=possible.get_current_ballot())
-                .contains(ballot)
-                && signer == get_coordinator(statement.tick, *ballot)
-                && !own.yes.union(own.no).contains(signer);
             let is_same_value = match yes.contains(owner) {
                 true => is_needed(own.yes, all.yes, AGREEMENT_QUORUM),
                 false => is_needed(own.no, all.no, AGREEMENT_QUORUM),
@@ -119,7 +115,7 @@ fn is_part_of_quorum(
                 all.yes.union(all.no),
                 AGREEMENT_QUORUM,
             );
-            held.get_decision().is_none() && (is_proposal || is_same_value || ends_ballot)
+            held.get_decision().is_none() && (is_same_value || ends_ballot)
         }
         _ => false,
     }

@@ -1,12 +1,13 @@
 //! When a replica votes in the ballots of a tick. [`crate::agreement`] decides whether it may.
 
+use super::intents::BallotMasks;
 use super::{Context, Role, Tick};
-use crate::agreement::{Decision, FIRST_COORDINATED_BALLOT, get_coordinator, proposes_inclusion};
+use crate::agreement::{Decision, get_coordinator, proposes_inclusion};
+use crate::coordination::{FIRST_COORDINATED_BALLOT, INTENT_LEAD};
 use crate::message::{MAX_STATEMENTS_PER_MESSAGE, Message};
 use crate::outbox::{Deferred, Outbox};
 use crate::timing::{LAST_SHORT_BALLOT, compute_ballot_timeout};
 use crate::{LogRecord, Micros};
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use vumara_protocol::{Ballot, Claim, MATCH_QUORUM, ReplicaId, ReplicaMask, TickStatement};
 
@@ -16,7 +17,8 @@ impl Tick {
         if context.role == Role::Passive {
             return;
         }
-        let mut votes = BTreeMap::<Ballot, [ReplicaMask; 2]>::new();
+        let (mut votes, mut intents) = (BallotMasks::new(), BallotMasks::new());
+        let mut has_entered = false;
         for owner in ReplicaId::all() {
             let instance = self.statements.get_instance(owner);
             let decision = instance.get_decision();
@@ -26,51 +28,71 @@ impl Tick {
                 Some(Decision::Ballot(ballot)) => ballot..=ballot,
                 None => 1..=self.find_last_useful_ballot(owner),
             };
-            let progress = &mut self.progress[owner.index()];
+            let (progress, last_ballot) = (&mut self.progress[owner.index()], *ballots.end());
             if instance.get_current_ballot() > 1 {
                 progress.first_ballot_ended_at.get_or_insert(context.now);
             }
-            let entered_count = usize::from(*ballots.end() - 1);
+            if context.role == Role::Abstainer {
+                (progress.forgotten_ballot).get_or_insert(progress.durable_ballot + INTENT_LEAD);
+            }
+            let is_coordinated = decision.is_none() && last_ballot >= FIRST_COORDINATED_BALLOT;
+            let entered_count = usize::from(last_ballot - 1);
             if progress.entered_at.len() < entered_count {
                 progress.entered_at.resize(entered_count, context.now);
+                has_entered |= is_coordinated;
             }
             let voted_ballots = progress.voted_ballots;
+            if is_coordinated {
+                self.state_intents(context, owner, last_ballot, &mut intents);
+            }
             for ballot in ballots.filter(|ballot| voted_ballots >> ballot & 1 == 0) {
-                let is_safe = self.is_yes_safe(owner, ballot);
-                let is_prompt =
-                    is_safe && (decision.is_some() || self.is_yes_timely(owner, ballot));
-                let timeout_at = self.get_timeout(context, owner, ballot);
-                if is_prompt
-                    || (decision.is_none() && timeout_at.is_some_and(|at| context.is_due(at)))
-                {
-                    // A timely coordinator is always followed. Without one, equal evidence decides too.
-                    let is_yes = is_prompt
-                        || (is_safe && ballot > 1 && !self.is_proposed(owner, ballot, false));
+                let vote = match decision {
+                    Some(_) => self.is_yes_safe(owner, ballot).then_some(true),
+                    None => self.choose_vote(context, owner, ballot),
+                };
+                if let Some(is_yes) = vote {
                     votes.entry(ballot).or_default()[usize::from(is_yes)].insert(owner);
                 }
             }
+        }
+        // The coordinator must enter a ballot before it expires here, and a yes intent needs evidence.
+        if has_entered || !intents.is_empty() {
+            self.forward_evidence(context.outbox, |_| true);
+            self.send_intents(ReplicaMask::ALL, intents, context.outbox);
         }
         if !votes.is_empty() {
             self.voted_at = context.now;
             self.append_to_log(context.outbox);
         }
         for (ballot, [no, yes]) in votes {
-            let tick = self.number;
-            if ballot >= FIRST_COORDINATED_BALLOT && get_coordinator(tick, ballot) == self.own {
-                self.forward_evidence(context.outbox, |_| true);
-                (context.outbox).broadcast(Message::Proposal {
-                    tick,
-                    ballot,
-                    yes,
-                    no,
-                });
-            }
             let claim = Claim::Votes { ballot, yes, no };
             self.mark_voted(&claim);
             let vote = Arc::new(TickStatement::sign(context.identity, self.number, claim));
             (context.outbox).append_record(self.number, LogRecord::Statements(vec![vote.clone()]));
             context.outbox.defer_until_persisted(Deferred::Vote(vote));
         }
+    }
+
+    /// Returns the vote that is due in `ballot` of an undecided agreement.
+    fn choose_vote(
+        &self,
+        context: &mut Context<'_>,
+        owner: ReplicaId,
+        ballot: Ballot,
+    ) -> Option<bool> {
+        let is_safe = self.is_yes_safe(owner, ballot);
+        if ballot >= FIRST_COORDINATED_BALLOT {
+            // A ballot that has ended still needs every correct vote: a rejection, or a yes with evidence.
+            return match ballot < self.find_open_ballot(owner) {
+                true => Some(is_safe),
+                false => (self.progress[owner.index()].intents).choose_vote(ballot, is_safe),
+            };
+        }
+        if is_safe && (ballot > 1 || self.is_notarization_timely(owner)) {
+            return Some(true);
+        }
+        let timeout_at = self.get_timeout(context, owner, ballot)?;
+        context.is_due(timeout_at).then_some(false)
     }
 
     /// Counts and sends a vote that has become durable. After ballot 1 the evidence goes with it,
@@ -99,22 +121,6 @@ impl Tick {
         }
     }
 
-    /// Records a proposal from the coordinator of `ballot`.
-    pub(crate) fn add_proposal(&mut self, ballot: Ballot, yes: ReplicaMask, no: ReplicaMask) {
-        for owner in yes.union(no).iter() {
-            let proposed_ballots = &mut self.progress[owner.index()].proposed_ballots;
-            proposed_ballots[usize::from(yes.contains(owner))] |= 1 << ballot;
-        }
-    }
-
-    /// Returns whether the coordinator of `ballot` has proposed `is_yes`, or its vote shows that.
-    fn is_proposed(&self, owner: ReplicaId, ballot: Ballot, is_yes: bool) -> bool {
-        let tally = self.statements.get_instance(owner).get_tally(ballot);
-        let voters = if is_yes { tally.yes } else { tally.no };
-        voters.contains(get_coordinator(self.number, ballot))
-            || self.progress[owner.index()].proposed_ballots[usize::from(is_yes)] >> ballot & 1 == 1
-    }
-
     pub(super) fn mark_voted(&mut self, claim: &Claim) {
         if let Claim::Votes { ballot, yes, no } = claim {
             for owner in yes.union(*no).iter() {
@@ -125,32 +131,32 @@ impl Tick {
 
     /// A vote to include is logged with the set, so a decided set is on 3 correct disks, and a
     /// correct replica whose vote prevents a rejection can always supply it.
-    fn is_yes_safe(&self, owner: ReplicaId, ballot: Ballot) -> bool {
+    pub(super) fn is_yes_safe(&self, owner: ReplicaId, ballot: Ballot) -> bool {
         let instance = self.statements.get_instance(owner);
         let set = (instance.get_notarized()).and_then(|digest| self.sets.find_set(owner, digest));
         instance.has_evidence(ballot) && (set.is_some() || !proposes_inclusion(ballot))
+    }
+
+    pub(super) fn find_open_ballot(&self, owner: ReplicaId) -> Ballot {
+        let instance = self.statements.get_instance(owner);
+        (self.progress[owner.index()].intents).find_open_ballot(instance)
     }
 
     /// Returns the highest ballot that has begun and that this replica has evidence for, or for its
     /// predecessor. Without any, it lacks votes or a set that a correct replica will send. Timing out
     /// meanwhile would only split ballots, and double the timeouts that a timely one starts with.
     fn find_last_useful_ballot(&self, owner: ReplicaId) -> Ballot {
-        let current_ballot = self.statements.get_instance(owner).get_current_ballot();
         let is_useful = |ballot: &Ballot| {
             self.is_yes_safe(owner, *ballot) || self.is_yes_safe(owner, ballot - 1)
         };
-        (2..=current_ballot).rfind(is_useful).unwrap_or(1)
+        (2..=self.find_open_ballot(owner))
+            .rfind(is_useful)
+            .unwrap_or(1)
     }
 
-    fn is_yes_timely(&self, owner: ReplicaId, ballot: Ballot) -> bool {
-        if ballot == 1 {
-            return (self.acceptance_deadline.is_some() && self.statements.is_accepted(owner))
-                || self.is_accepted_elsewhere(owner);
-        }
-        let coordinator = get_coordinator(self.number, ballot);
-        ballot < FIRST_COORDINATED_BALLOT
-            || coordinator == self.own
-            || self.is_proposed(owner, ballot, true)
+    fn is_notarization_timely(&self, owner: ReplicaId) -> bool {
+        (self.acceptance_deadline.is_some() && self.statements.is_accepted(owner))
+            || self.is_accepted_elsewhere(owner)
     }
 
     /// Returns whether a correct replica has accepted the notarization of `owner`, which came late
@@ -161,40 +167,32 @@ impl Tick {
             || self.find_signers(is_yes).len() >= MATCH_QUORUM
     }
 
-    /// Returns whether the coordinator of `ballot` will not vote yes. Its silence counts only in the
-    /// first ballots, because lost heartbeats must not use up all of them.
-    fn is_coordinator_lacking(
-        &self,
-        context: &Context<'_>,
-        owner: ReplicaId,
-        ballot: Ballot,
-    ) -> bool {
-        let coordinator = get_coordinator(self.number, ballot);
-        ballot >= FIRST_COORDINATED_BALLOT
-            && (coordinator == self.own
-                || self.is_proposed(owner, ballot, false)
-                || (ballot <= LAST_SHORT_BALLOT && !context.voting_peers.contains(coordinator)))
-    }
-
     /// Returns when to stop waiting in `ballot`. A replica that never got 5 echoes times ballot 1
-    /// from its end. A coordinator that proposes nothing gets one timeout for both of its ballots.
-    fn get_timeout(
+    /// from its end. A coordinator that states no intent gets one timeout for both of its ballots.
+    pub(super) fn get_timeout(
         &self,
         context: &Context<'_>,
         owner: ReplicaId,
         ballot: Ballot,
     ) -> Option<Micros> {
         let progress = &self.progress[owner.index()];
+        let coordinator = get_coordinator(self.number, ballot);
         let get_entry_time = |ballot| progress.entered_at.get(usize::from(ballot) - 2).copied();
-        let has_proposal = |ballot| {
-            self.is_proposed(owner, ballot, true) || self.is_proposed(owner, ballot, false)
-        };
+        let has_stated =
+            |ballot, is_yes| (progress.intents.get_senders(ballot, is_yes)).contains(coordinator);
         let start = match (ballot, self.acceptance_deadline) {
             (1, Some(deadline)) => return Some(deadline + context.hop_bound),
             (1, None) => progress.first_ballot_ended_at?,
-            _ if self.is_coordinator_lacking(context, owner, ballot) => return Some(context.now),
+            // Silence counts only in the first ballots, because lost heartbeats must not use up all of them.
+            (FIRST_COORDINATED_BALLOT..=LAST_SHORT_BALLOT, _)
+                if coordinator != self.own && !context.voting_peers.contains(coordinator) =>
+            {
+                return Some(context.now);
+            }
             (FIRST_COORDINATED_BALLOT.., _)
-                if proposes_inclusion(ballot) && !has_proposal(ballot - 1) =>
+                if proposes_inclusion(ballot)
+                    && !has_stated(ballot - 1, true)
+                    && !has_stated(ballot - 1, false) =>
             {
                 get_entry_time(ballot - 1)?
             }

@@ -6,7 +6,7 @@ use crate::host::Disk;
 use crate::world::World;
 use crate::{Check, Damage, Effect, Micros};
 use std::collections::{BTreeMap, HashSet};
-use vumara_consensus::agreement::FIRST_COORDINATED_BALLOT;
+use vumara_consensus::coordination::FIRST_COORDINATED_BALLOT;
 use vumara_consensus::message::{InputSet, Message};
 use vumara_consensus::timing::MAX_OPEN_TICKS;
 use vumara_consensus::{HorizonRecord, LogRecord, StartState, UpgradeExport};
