@@ -18,7 +18,9 @@
 //! - `false_input_sets`: Extreme clock readings, with reports that no sensor sent (`forge`, or
 //!   late: `stall`), nothing (`omit`), old inputs (`replay`), or sizes around the padding limit
 //!   (`pad`)
-//! - `adaptive`: The combination of these moves and false heartbeats with the longest known wait
+//! - `adaptive`: The combination of these moves and false heartbeats with the longest known wait (the
+//!   default). Its variants attack progress beside a slow, distant or absent correct replica: `ballots`,
+//!   `exclusions`, `abstentions`, `rotation`, `distance` and `returns` (see [`peer::Obstruction`]).
 //! - `wrong_replies`: Withholds its echoes and votes, and reports false results. It answers falsely
 //!   at once, identically on all colluders (`contents`, the default), and so orders every controller
 //!   to throw its switches. It answers truly with

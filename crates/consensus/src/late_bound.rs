@@ -7,8 +7,8 @@
 //!
 //! - Once fewer than 5 owners remain in a window, the bound rises: by a quarter, and then twofold.
 //! - After a complete window it halves, down to the distance of the peers that notarized the own sets.
-//! - It ends when a voter returns, since liars can raise it during an outage. Each peer can cause
-//!   that once between two complete windows.
+//! - It ends when a peer is heard again or begins to vote, since liars can raise it during an outage.
+//!   Each peer can cause either once between two complete windows.
 
 use crate::Micros;
 use crate::timing::{MAX_LATE_BOUND, MAX_RAPID_LATE_BOUND};
@@ -46,9 +46,10 @@ pub(crate) struct LateBound {
     /// The last tick whose set was sent before `bound` last rose or was reset.
     ignored_tick: u64,
     window: Option<Window>,
-    voters: ReplicaMask,
-    /// The peers that have reset `bound` since the last complete window.
-    returned_peers: ReplicaMask,
+    /// See [`Self::record_peers`].
+    peers: [ReplicaMask; 2],
+    /// By the index in `peers`, those that have reset `bound` since the last complete window.
+    returned_peers: [ReplicaMask; 2],
 }
 
 impl LateBound {
@@ -90,12 +91,15 @@ impl LateBound {
         }
     }
 
-    /// Records the peers that are neither silent nor starting.
-    pub(crate) fn record_voters(&mut self, voters: ReplicaMask, listing_tick: u64) {
-        let returned = voters.difference(std::mem::replace(&mut self.voters, voters));
-        if self.bound > 0 && !returned.difference(self.returned_peers).is_empty() {
-            self.returned_peers = self.returned_peers.union(returned);
-            (self.bound, self.window, self.ignored_tick) = (0, None, listing_tick);
+    /// Records the peers that are not silent, and those of them that are not starting.
+    pub(crate) fn record_peers(&mut self, peers: [ReplicaMask; 2], listing_tick: u64) {
+        let previous = std::mem::replace(&mut self.peers, peers);
+        for (index, returned_peers) in self.returned_peers.iter_mut().enumerate() {
+            let returned = peers[index].difference(previous[index]);
+            if self.bound > 0 && !returned.difference(*returned_peers).is_empty() {
+                *returned_peers = returned_peers.union(returned);
+                (self.bound, self.window, self.ignored_tick) = (0, None, listing_tick);
+            }
         }
     }
 }

@@ -282,7 +282,9 @@ pub struct Heartbeat {
     pub tick_interval_us: u32,
     /// The hop bound that the sender's links call for.
     pub hop_bound_us: u32,
-    /// The bound by which the sender waits: `hop_bound_us`, or the third highest that it knows of.
+    /// The hop bound that late sets call for, or 0.
+    pub late_bound_us: u32,
+    /// The bound by which the sender waits: the higher of those two, or the third highest that it knows of.
     pub applied_bound_us: u32,
     /// The sender's last applied tick.
     pub applied_tick: u64,

@@ -7,8 +7,8 @@ use crate::message::Heartbeat;
 use crate::peers::Peers;
 use crate::ranking::{ReplicaList, find_third_highest};
 use crate::timing::{
-    EMPTY_BATCH_INTERVAL, MAX_LATE_BOUND, MAX_OPEN_TICKS, MAX_TICK_INTERVAL, MIN_TICK_INTERVAL,
-    TICKS_IN_FLIGHT, compute_hop_bound,
+    EMPTY_BATCH_INTERVAL, MAX_HOP_BOUND, MAX_LATE_BOUND, MAX_OPEN_TICKS, MAX_TICK_INTERVAL,
+    MIN_TICK_INTERVAL, TICKS_IN_FLIGHT, compute_hop_bound,
 };
 use crate::{MILLISECOND, Micros, Settings};
 use std::ops::RangeInclusive;
@@ -71,6 +71,8 @@ pub(crate) struct TickClock {
     /// The current tick lasts `interval` times 2 to this power.
     doubling_count: u64,
     pub(crate) hop_bound: Micros,
+    /// What `hop_bound` would be without late sets. Liars cannot raise it beside 5 correct replicas.
+    pub(crate) measured_bound: Micros,
     /// The hop bound by which the peers wait for this replica. It is at most `hop_bound`.
     pub(crate) common_bound: Micros,
 }
@@ -97,6 +99,7 @@ impl TickClock {
             paced_interval: settings.min_tick_interval_us,
             interval: settings.min_tick_interval_us,
             hop_bound: settings.min_hop_bound_us,
+            measured_bound: settings.min_hop_bound_us,
             doubling_count: 0,
             common_bound: settings.min_hop_bound_us,
         }
@@ -180,11 +183,6 @@ impl TickClock {
         }
     }
 
-    /// Returns the hop bound that this replica states to its peers.
-    fn get_stated_bound(&self) -> Micros {
-        self.own_hop_bound.max(self.late_bound.get_bound())
-    }
-
     /// Returns the common interval, moved a little toward the one that the pace and the latency call for.
     /// Faulty replicas can choose among these values, and unequal intervals make the clocks drift apart.
     fn compute_own_interval(&self) -> Micros {
@@ -248,9 +246,17 @@ impl TickClock {
         self.own_hop_bound =
             (quorum_bound + quorum_bound * self.extension / FULL_EXTENSION).max(min_bound);
         let listing_tick = self.get_listing_tick();
-        (self.late_bound).record_voters(peers.find_voters(now), listing_tick);
-        let stated_bound = self.get_stated_bound();
-        let bounds = list_sorted(stated_bound, &|_, heartbeat| heartbeat.hop_bound_us.into());
+        let heard_peers = peers.list_live(now).into_iter().collect();
+        (self.late_bound).record_peers([heard_peers, peers.find_voters(now)], listing_tick);
+        let bounds = list_sorted(self.own_hop_bound, &|_, heartbeat| {
+            heartbeat.hop_bound_us.into()
+        });
+        self.measured_bound = (find_third_highest(bounds.into_iter()).unwrap_or(0))
+            .clamp(self.own_hop_bound, MAX_HOP_BOUND);
+        let stated_bound = self.own_hop_bound.max(self.late_bound.get_bound());
+        let bounds = list_sorted(stated_bound, &|_, heartbeat| {
+            heartbeat.hop_bound_us.max(heartbeat.late_bound_us).into()
+        });
         let common_bound = find_third_highest(bounds.into_iter()).unwrap_or(stated_bound);
         self.hop_bound = common_bound.clamp(stated_bound, MAX_LATE_BOUND);
         // Faulty peers can state a high bound to distant replicas only, whose echoes would then be
@@ -275,7 +281,8 @@ impl TickClock {
             sent_at: self.updated_at,
             clock_position: self.position,
             tick_interval_us: self.compute_own_interval() as u32,
-            hop_bound_us: self.get_stated_bound() as u32,
+            hop_bound_us: self.own_hop_bound as u32,
+            late_bound_us: self.late_bound.get_bound() as u32,
             applied_bound_us: self.hop_bound as u32,
             ..Heartbeat::default()
         }
@@ -286,7 +293,6 @@ impl TickClock {
 mod tests {
     use super::*;
     use crate::test_support::{create_identities, get_replica};
-    use crate::timing::MAX_HOP_BOUND;
 
     /// One peer is as far away as it can claim to be. During the partition every quorum includes it.
     #[test]

@@ -4,7 +4,7 @@ use crate::{MILLISECOND, Micros, Random, SwitchConfig, Topology};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use vumara_consensus::Settings;
-use vumara_protocol::{MAX_FAULTY_COUNT, ReplicaId, ReplicaMask};
+use vumara_protocol::{MAX_FAULTY_COUNT, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
 /// The cluster, its hardware and its faulty replicas.
 #[derive(Clone, Debug)]
@@ -32,12 +32,16 @@ pub struct Config {
     pub request_interval_us: Micros,
     /// The processor time of messages, signatures and inputs, in percent of a current server's.
     pub processor_percent: u64,
+    /// By replica, how many times longer that processor time is.
+    pub processor_slowdowns: [u64; REPLICA_COUNT],
     /// A replica's threads share one processor, which also authenticates [`crate::Fault::Load`].
     pub has_single_core: bool,
     /// Exempts reports from the deadline, for a load above the capacity.
     pub is_overloaded: bool,
     /// The mean duration of a log sync.
     pub sync_us: Micros,
+    /// By replica, what each log sync takes in addition. The deadline applies whatever this is.
+    pub extra_sync_us: [Micros; REPLICA_COUNT],
     /// The mean duration of executing one batch.
     pub execution_us: Micros,
     /// The mean duration of writing and syncing one snapshot.
@@ -67,6 +71,8 @@ impl Default for Config {
             device_delay_us: MILLISECOND,
             request_interval_us: 120 * MILLISECOND,
             processor_percent: 0,
+            processor_slowdowns: [1; _],
+            extra_sync_us: [0; _],
             has_single_core: false,
             is_overloaded: false,
             sync_us: 500,
@@ -109,6 +115,8 @@ impl Config {
             // At the longer interval, most changes reach a train through a notification.
             request_interval_us: [120, 120, 120, 700][seed as usize / 4 % 4] * MILLISECOND,
             processor_percent: choose(&[0, 100]),
+            processor_slowdowns: [1; _],
+            extra_sync_us: [0; _],
             has_single_core: false,
             is_overloaded: false,
             sync_us: choose(&[300, 1_000, 3_000]),

@@ -38,6 +38,9 @@
 //! - **4,000,000,000:** A network in place of the one cluster
 //! - **5,000,000,000:** The 4 ranges repeat with switches, so 6,000,000,000 also has changes,
 //!   8,000,000,000 upgrades, and 9,000,000,000 networks.
+//! - **10,000,000,000:** All of those but the networks repeat with 2 liars that attack progress
+//!   throughout. One or 2 correct replicas have a round trip of up to 100 ms, syncs that take up to
+//!   50 ms more, or down to an eighth of a processor. The deadline applies all the same.
 //!
 //! # Switches
 //!
@@ -93,7 +96,7 @@ pub use fault::{Behaviour, Damage, Fault, FaultId, Healing, LinkSet, MessageKind
 pub use network::Delivery;
 pub use report::{Check, Effect, Report, Violation, Waits};
 pub use schedule::{
-    FIRST_AREA_SEED, FIRST_CHANGE_SEED, FIRST_SWITCH_SEED, FIRST_UPGRADE_SEED,
+    FIRST_AREA_SEED, FIRST_CHANGE_SEED, FIRST_SWITCH_SEED, FIRST_UNEQUAL_SEED, FIRST_UPGRADE_SEED,
     MIN_FAULTY_TICK_COUNT, run_seed, run_seed_variant,
 };
 pub use search::{Attack, Outcome, Profile, climb_strategies};

@@ -106,6 +106,7 @@ fn mutate_heartbeat(mut heartbeat: Heartbeat, random: &mut Random) -> Heartbeat 
         1 => heartbeat.tick_interval_us = mutate_number(0, random) as u32,
         2 => {
             heartbeat.hop_bound_us = mutate_number(0, random) as u32;
+            heartbeat.late_bound_us = heartbeat.hop_bound_us;
             heartbeat.applied_bound_us = heartbeat.hop_bound_us;
         }
         3 => heartbeat.applied_tick = mutate_number(heartbeat.applied_tick, random),

@@ -170,6 +170,7 @@ impl World {
 
     /// Returns the time until `host` has done work of `cost_us`. A single core works in FIFO order.
     pub(crate) fn reserve_processor(&mut self, host: HostId, cost_us: Micros) -> Micros {
+        let cost_us = cost_us * self.config.processor_slowdowns[host.replica.index()];
         if !self.config.has_single_core {
             return cost_us;
         }

@@ -5,6 +5,7 @@ mod false_upgrades;
 mod flood;
 mod knowledge;
 mod lying_state_transfer;
+mod obstruction;
 mod presets;
 mod set_contents;
 mod strategy;
@@ -28,6 +29,7 @@ use tick_attack::TickAttack;
 pub use context::Transmission;
 pub use flood::{DEFAULT_FLOOD_BYTES_PER_S, FloodFault};
 pub use lying_state_transfer::Lie;
+pub use obstruction::Obstruction;
 pub use presets::{Lateness, SetFault};
 pub use set_contents::SetContents;
 pub use strategy::{Delivery, HeartbeatLies, OtherSets, Strategy, VoteMove};
@@ -47,6 +49,8 @@ pub enum PeerFault {
     FalseInputSets(Option<SetFault>),
     /// Any combination of the moves of the 4 kinds above.
     Adaptive(Strategy),
+    /// Attacks on progress, beside a correct replica that is slow, distant or absent.
+    Obstruction(Option<Obstruction>),
     /// The peer side of `wrong_replies`: no votes, and the colluders' common false results.
     WithheldVotes,
     /// False data and heights for replicas that are catching up.
@@ -106,6 +110,7 @@ impl Adversary {
                 Box::new(TickAttack::new(presets::list_false_strategies(variant)))
             }
             PeerFault::Adaptive(strategy) => Box::new(TickAttack::new(vec![strategy])),
+            PeerFault::Obstruction(variant) => Box::new(obstruction::Obstructor::new(variant)),
             PeerFault::FalseStatements(variant) => Box::new(false_upgrades::FalseUpgrades(variant)),
             PeerFault::WithheldVotes => Box::new(withheld_votes::WithheldVotes),
             PeerFault::LyingStateTransfer(variant) => {

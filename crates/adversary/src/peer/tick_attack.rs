@@ -277,6 +277,7 @@ impl TickAttack {
         }
         heartbeat.tick_interval_us = lies.tick_interval_us.unwrap_or(heartbeat.tick_interval_us);
         heartbeat.hop_bound_us = lies.hop_bound_us.unwrap_or(heartbeat.hop_bound_us);
+        heartbeat.late_bound_us = lies.hop_bound_us.unwrap_or(heartbeat.late_bound_us);
         heartbeat.applied_bound_us = lies.hop_bound_us.unwrap_or(heartbeat.applied_bound_us);
     }
 }

@@ -162,7 +162,7 @@ impl Node {
             .max(certified.unwrap_or_default());
         let applied_tick = self.ledger.get_applied_tick();
         let is_overdue = is_incomplete
-            && self.get_waiting_time(now) >= compute_tick_timeout(self.clock.hop_bound);
+            && self.get_waiting_time(now) >= compute_tick_timeout(self.clock.measured_bound);
         let min_gap = if is_overdue { 0 } else { PERIOD_TICKS };
         if is_period_end(target.tick) && target.tick > applied_tick + min_gap {
             tracing::debug!(

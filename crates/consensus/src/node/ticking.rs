@@ -393,7 +393,7 @@ impl Node {
     /// Asks all peers for what is missing of the ticks that are overdue, once per round trip.
     pub(super) fn repair_ticks(&mut self, now: Micros, live: &[ReplicaId]) {
         let hop_bound = self.clock.hop_bound;
-        if now < self.cursors.repaired_at + compute_repair_interval(hop_bound) {
+        if now < self.cursors.repaired_at + compute_repair_interval(self.clock.measured_bound) {
             return;
         }
         // A replica that is a whole latency behind has missed messages, however late it started the tick.

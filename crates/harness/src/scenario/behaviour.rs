@@ -2,7 +2,8 @@
 
 use anyhow::{Result, bail};
 use vumara_adversary::peer::{
-    DEFAULT_FLOOD_BYTES_PER_S, FloodFault, Lateness, Lie, PeerFault, SetFault, Strategy,
+    DEFAULT_FLOOD_BYTES_PER_S, FloodFault, Lateness, Lie, Obstruction, PeerFault, SetFault,
+    Strategy,
 };
 use vumara_adversary::{Defect, DeviceFault, ReplyFault, StatementFault, parse_variant};
 
@@ -30,6 +31,12 @@ impl Fault {
                 SetFault::VARIANTS,
                 name,
             )?)),
+            FaultKind::Adaptive => {
+                Behaviour::Peer(match parse_variant(Obstruction::VARIANTS, name)? {
+                    None => PeerFault::Adaptive(Strategy::BEST_KNOWN),
+                    variant => PeerFault::Obstruction(variant),
+                })
+            }
             FaultKind::LyingStateTransfer => Behaviour::Peer(PeerFault::LyingStateTransfer(
                 parse_variant(Lie::VARIANTS, name)?,
             )),
@@ -55,7 +62,6 @@ impl Fault {
             }
             FaultKind::Equivocate => Behaviour::Peer(PeerFault::Equivocate),
             FaultKind::PartialProposal => Behaviour::Peer(PeerFault::PartialProposal),
-            FaultKind::Adaptive => Behaviour::Peer(PeerFault::Adaptive(Strategy::BEST_KNOWN)),
             _ => return Ok(None),
         }))
     }

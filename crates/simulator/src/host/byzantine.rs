@@ -75,7 +75,7 @@ impl Behaviour {
             Self::Peer(PeerFault::FalseStatements(_)) => Effect::FalseUpgradeStatements,
             Self::Peer(PeerFault::LyingStateTransfer(_)) => Effect::LyingStateTransfer,
             Self::Peer(PeerFault::Flood { .. }) => Effect::Flood,
-            Self::Peer(PeerFault::Adaptive(_)) => Effect::Adaptive,
+            Self::Peer(PeerFault::Adaptive(_) | PeerFault::Obstruction(_)) => Effect::Adaptive,
             Self::Replies(fault) if fault.has_true_answers() => Effect::FalseNotifications,
             Self::Replies(_) => Effect::WrongReplies,
         }

@@ -71,7 +71,8 @@ impl Process {
         {
             thread.sync = Some(Sync {
                 ends_at: begin_write(host, world, world.config.sync_us)?
-                    .max(self.operation_limit.begin_sync(host, world)),
+                    .max(self.operation_limit.begin_sync(host, world))
+                    + world.config.extra_sync_us[host.replica.index()],
                 record_count: thread.unsynced.len(),
                 sequence,
             });

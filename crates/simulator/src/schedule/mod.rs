@@ -2,6 +2,7 @@
 
 mod area;
 mod switches;
+mod unequal;
 mod upgrades;
 
 use crate::fault::MAX_TOLERATED_SLOWNESS_US;
@@ -29,6 +30,8 @@ pub const FIRST_UPGRADE_SEED: u64 = 3_000_000_000;
 pub const FIRST_AREA_SEED: u64 = 4_000_000_000;
 /// From this seed on, the earlier ranges repeat with switches.
 pub const FIRST_SWITCH_SEED: u64 = 5_000_000_000;
+/// From this seed on, all earlier ranges repeat with unequal correct replicas, and 2 liars that attack progress.
+pub const FIRST_UNEQUAL_SEED: u64 = 2 * FIRST_SWITCH_SEED;
 /// Faults go on for this much longer if there are switches.
 const SWITCH_DURATION_US: Micros = 4 * SECOND;
 /// Faults go on for at most this long during a key change, and a quarter of it during another.
@@ -88,7 +91,8 @@ pub fn run_seed(seed: u64) -> Report {
 
 /// Runs the faults of `seed` with other delays and keys, unless `variant` is 0.
 pub fn run_seed_variant(seed: u64, variant: u64) -> Report {
-    let switches = (seed >= FIRST_SWITCH_SEED).then(|| SwitchConfig::draw(seed));
+    let switches =
+        (seed % FIRST_UNEQUAL_SEED >= FIRST_SWITCH_SEED).then(|| SwitchConfig::draw(seed));
     let run_schedule = || match seed % FIRST_SWITCH_SEED {
         FIRST_AREA_SEED.. => crate::areas::run_schedule(seed, variant, switches),
         _ => Scheduler::new(seed, variant, switches).run(),
@@ -108,6 +112,9 @@ impl Scheduler {
         // The simulation uses stream 0 of the same seed.
         random.set_stream(1);
         let mut config = Config::draw(seed + variant, &mut random);
+        if seed >= FIRST_UNEQUAL_SEED {
+            unequal::add_handicaps(&mut config);
+        }
         config.switches = switches.map(|switches| SwitchConfig {
             is_controlled: seed % FIRST_SWITCH_SEED < FIRST_CHANGE_SEED || !seed.is_multiple_of(3),
             ..switches
@@ -363,6 +370,9 @@ impl Scheduler {
 
     /// These stay in place to the end, and the deadline holds in spite of them.
     fn begin_lasting_faults(&mut self) {
+        if self.simulation.world.config.seed >= FIRST_UNEQUAL_SEED {
+            self.begin_obstruction();
+        }
         if self.simulation.world.config.spare_block_count > 0 {
             self.simulation.begin_fault(Fault::Load {
                 reports_per_s: 15_000,
