@@ -6,17 +6,18 @@
 //! them are correct, and those inputs are ordered. While the bound holds, that is always so.
 //!
 //! - Once fewer than 5 owners remain in a window, the bound rises: by a quarter, and then twofold.
+//!   That is rapid up to [`MAX_RAPID_LATE_BOUND`] if echoes differ or are late, and otherwise slow.
 //! - After a complete window it halves, down to the distance of the peers that notarized the own sets.
-//! - It ends when a peer is heard again or begins to vote, since liars can raise it during an outage.
-//!   Each peer can cause either once between two complete windows.
+//! - Liars can raise it during an outage. So once the rapid rise has ended without success, the return
+//!   of a voter undoes it. Each peer can cause that once between two complete windows.
 
 use crate::Micros;
-use crate::timing::{MAX_LATE_BOUND, MAX_RAPID_LATE_BOUND};
+use crate::timing::{MAX_LATE_BOUND, MAX_RAPID_LATE_BOUND, VOTE_LIFETIME};
 use vumara_protocol::{AGREEMENT_QUORUM, ReplicaMask};
 
 /// The first rise adds this fraction of the measured bound, so one late set costs little.
 const FIRST_RISE_DIVISOR: Micros = 4;
-/// Above [`MAX_RAPID_LATE_BOUND`], the bound is at most this fraction of the time since it first rose.
+/// A slow rise keeps the bound at this fraction of the time since it first rose.
 const SLOW_RISE_DIVISOR: Micros = 64;
 
 /// An applied tick in which this replica sent a set.
@@ -24,6 +25,8 @@ const SLOW_RISE_DIVISOR: Micros = 64;
 pub(crate) struct TickOutcome {
     pub(crate) tick: u64,
     pub(crate) included_owners: ReplicaMask,
+    /// Whether two echoes differ.
+    pub(crate) is_disputed: bool,
     /// The hop bound for the fourth nearest peer that echoed this replica's set, or 0.
     pub(crate) echoer_bound: Micros,
 }
@@ -46,10 +49,14 @@ pub(crate) struct LateBound {
     /// The last tick whose set was sent before `bound` last rose or was reset.
     ignored_tick: u64,
     window: Option<Window>,
-    /// See [`Self::record_peers`].
-    peers: [ReplicaMask; 2],
-    /// By the index in `peers`, those that have reset `bound` since the last complete window.
-    returned_peers: [ReplicaMask; 2],
+    late_echo_expires_at: Micros,
+    /// `bound` after the last complete window.
+    sufficient_bound: Micros,
+    /// Whether a window has since failed with a `bound` that could not rise rapidly.
+    has_failed_at_limit: bool,
+    voters: ReplicaMask,
+    /// The peers that have reset `bound` since the last complete window.
+    returned_peers: ReplicaMask,
 }
 
 impl LateBound {
@@ -79,27 +86,37 @@ impl LateBound {
             if self.bound == 0 {
                 self.raised_at = now;
             }
+            // Abstentions and lost messages also exclude sets, and a longer wait would not help.
+            let rapid_limit = match outcome.is_disputed || now < self.late_echo_expires_at {
+                true => MAX_RAPID_LATE_BOUND,
+                false => 0,
+            };
             let limit = (now.saturating_sub(self.raised_at) / SLOW_RISE_DIVISOR)
-                .clamp(MAX_RAPID_LATE_BOUND, MAX_LATE_BOUND);
+                .clamp(rapid_limit, MAX_LATE_BOUND);
+            self.has_failed_at_limit |= self.bound >= rapid_limit.max(1);
             self.bound = (self.bound.max(limit.min(2 * self.bound)))
                 .max(measured_bound + measured_bound / FIRST_RISE_DIVISOR);
             (self.window, self.ignored_tick) = (None, listing_tick);
         } else if outcome.tick >= window.last_tick {
             let bound = window.echoer_bound.clamp(self.bound / 2, self.bound);
             self.bound = if bound > measured_bound { bound } else { 0 };
+            (self.sufficient_bound, self.has_failed_at_limit) = (self.bound, false);
             (self.window, self.returned_peers) = Default::default();
         }
     }
 
-    /// Records the peers that are not silent, and those of them that are not starting.
-    pub(crate) fn record_peers(&mut self, peers: [ReplicaMask; 2], listing_tick: u64) {
-        let previous = std::mem::replace(&mut self.peers, peers);
-        for (index, returned_peers) in self.returned_peers.iter_mut().enumerate() {
-            let returned = peers[index].difference(previous[index]);
-            if self.bound > 0 && !returned.difference(*returned_peers).is_empty() {
-                *returned_peers = returned_peers.union(returned);
-                (self.bound, self.window, self.ignored_tick) = (0, None, listing_tick);
-            }
+    /// Records that a peer's echo arrived after its tick's acceptance deadline.
+    pub(crate) fn record_late_echo(&mut self, now: Micros) {
+        self.late_echo_expires_at = now + VOTE_LIFETIME;
+    }
+
+    /// Records the peers that are neither silent nor starting.
+    pub(crate) fn record_voters(&mut self, voters: ReplicaMask, listing_tick: u64) {
+        let returned = voters.difference(std::mem::replace(&mut self.voters, voters));
+        if self.has_failed_at_limit && !returned.difference(self.returned_peers).is_empty() {
+            self.returned_peers = self.returned_peers.union(returned);
+            (self.bound, self.has_failed_at_limit) = (self.sufficient_bound, false);
+            (self.window, self.ignored_tick) = (None, listing_tick);
         }
     }
 }

@@ -9,7 +9,7 @@
 //! - **Repairs:** 4 bytes per device per second, and at least 2 MiB/s
 //! - **Batches and snapshots:** 16 bytes per device per second, and at least 2 MiB/s. They may peak
 //!   at 6 times that, up to `serving_bytes_per_s`.
-//! - **Abstentions:** They start 128 ticks early at once, and then 32 a second.
+//! - **Abstentions:** After its return, they start up to 128 ticks early, and 8 a second on average.
 //! - **Other signatures:** 500 a second
 //! - **A message that no correct replica sends:** The peer is ignored for 100 ms.
 
@@ -18,8 +18,8 @@ use crate::evidence::RecentStatements;
 use crate::message::Heartbeat;
 use crate::ranking::ReplicaList;
 use crate::timing::{
-    HEARTBEAT_INTERVAL, IGNORE_DURATION, MAX_HOP_BOUND, MAX_OPEN_TICKS, ROUND_TRIP_SAMPLE_COUNT,
-    SILENCE_TIMEOUT, WINDOW_TICKS,
+    HEARTBEAT_INTERVAL, IGNORE_DURATION, MAX_HOP_BOUND, ROUND_TRIP_SAMPLE_COUNT, SILENCE_TIMEOUT,
+    WINDOW_TICKS,
 };
 use crate::token_bucket::TokenBucket;
 use crate::{MILLISECOND, Micros, SECOND, Settings};
@@ -36,7 +36,7 @@ use vumara_protocol::{
 /// to a replica that is catching up.
 const SIGNATURES_PER_S: u64 = 500;
 /// Ticks that start early because a peer abstains from them. A restart needs at most a window of them.
-const SKIPPED_TICKS_PER_S: u64 = MAX_OPEN_TICKS;
+const SKIPPED_TICKS_PER_S: u64 = 8;
 /// Batches and snapshots. Each device yields about 4 bytes of batches a second.
 const BULK_BYTES_PER_DEVICE_PER_S: u64 = 16;
 /// A snapshot of 48 bytes per device then takes a twelfth of a second from 6 peers.
@@ -65,6 +65,8 @@ pub(crate) struct Peer {
     pub(crate) recent_statements: RecentStatements,
     /// The tick of its last abstention.
     pub(crate) abstained_tick: u64,
+    /// Its abstentions start no later tick early.
+    pub(crate) max_skipped_tick: u64,
     pub(crate) skip_budget: TokenBucket,
     pub(crate) equivocation: Option<EquivocationProof>,
     /// For verifications that a correct peer's message passes, so that they are not repeated.
@@ -186,6 +188,7 @@ impl Peers {
             excluded_set_count: 0,
             recent_statements: RecentStatements::default(),
             abstained_tick: 0,
+            max_skipped_tick: 0,
             skip_budget: TokenBucket::new(
                 SKIPPED_TICKS_PER_S,
                 SECOND * WINDOW_TICKS / SKIPPED_TICKS_PER_S,

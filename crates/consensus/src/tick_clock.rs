@@ -53,7 +53,7 @@ pub(crate) struct TickClock {
     latency: Micros,
     /// The hop bound that this replica's own links call for.
     own_hop_bound: Micros,
-    late_bound: LateBound,
+    pub(crate) late_bound: LateBound,
     /// How far exclusions of this replica's sets raise `own_hop_bound`. It is relative to the bound
     /// for a quorum, because faulty peers can raise that during a partition.
     extension: u64,
@@ -246,8 +246,7 @@ impl TickClock {
         self.own_hop_bound =
             (quorum_bound + quorum_bound * self.extension / FULL_EXTENSION).max(min_bound);
         let listing_tick = self.get_listing_tick();
-        let heard_peers = peers.list_live(now).into_iter().collect();
-        (self.late_bound).record_peers([heard_peers, peers.find_voters(now)], listing_tick);
+        (self.late_bound).record_voters(peers.find_voters(now), listing_tick);
         let bounds = list_sorted(self.own_hop_bound, &|_, heartbeat| {
             heartbeat.hop_bound_us.into()
         });

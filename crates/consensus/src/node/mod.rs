@@ -45,8 +45,8 @@ use crate::{
 use std::sync::Arc;
 use upgrading::Upgrades;
 use vumara_protocol::{
-    BatchId, Certificate, Identity, InputList, LinkSignature, REPLICA_COUNT, SnapshotImage,
-    Statement,
+    BatchId, Certificate, Identity, InputList, LinkSignature, REPLICA_COUNT, ReplicaMask,
+    SnapshotImage, Statement,
 };
 
 /// How far the replica has come with each of its recurring tasks.
@@ -68,6 +68,8 @@ struct Cursors {
     skipped_tick: u64,
     /// The highest tick from which a needed replica abstains.
     abstained_tick: u64,
+    /// The voters at the last poll, including this replica.
+    voters: ReplicaMask,
     /// See [`Pace::is_idle`], at the last heartbeat.
     is_idle: bool,
     heartbeat_sent_at: Option<Micros>,

@@ -102,9 +102,18 @@ impl Node {
     fn skip_abstained_ticks(&mut self, now: Micros, last_tick: u64) {
         let voters = (self.peers.find_voters(now)).union(ReplicaMask::of(self.identity.replica));
         let started_tick = (self.cursors.started_tick).max(self.ledger.get_applied_tick());
-        let get_tick = |id| match self.peers[id].skip_budget.has_tokens(now) {
-            true => self.peers[id].abstained_tick,
-            false => self.peers[id].abstained_tick.min(started_tick),
+        for id in voters
+            .difference(std::mem::replace(&mut self.cursors.voters, voters))
+            .iter()
+        {
+            // A process that has just resumed abstains up to its horizon, and no other one abstains.
+            self.peers[id].max_skipped_tick = self.participation.get_max_open_tick() + WINDOW_TICKS;
+        }
+        let get_tick = |id| {
+            let peer = &self.peers[id];
+            let has_budget = id == self.identity.replica || peer.skip_budget.has_tokens(now);
+            let max_tick = if has_budget { peer.max_skipped_tick } else { 0 };
+            peer.abstained_tick.min(max_tick.max(started_tick))
         };
         let mut ticks: ReplicaList<_> = voters.iter().map(get_tick).collect();
         ticks.sort_unstable();
@@ -374,7 +383,8 @@ impl Node {
                 .saturating_add(2 * WINDOW_TICKS);
             if (self.participation).advance_startup(applied_tick, plausible_tick, is_needed) {
                 let reserved_tick = self.participation.get_reserved_tick();
-                self.peers[self.identity.replica].abstained_tick = reserved_tick;
+                let own = &mut self.peers[self.identity.replica];
+                (own.abstained_tick, own.max_skipped_tick) = (reserved_tick, reserved_tick);
                 for number in applied_tick + 1..=reserved_tick {
                     self.ticks.open_tick(number);
                 }

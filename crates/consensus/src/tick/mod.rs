@@ -356,6 +356,16 @@ impl Tick {
         self.sets.get_direct(self.own).map(|(_, set)| set)
     }
 
+    pub(crate) fn is_disputed(&self) -> bool {
+        !self.statements.summary.disputed_owners.is_empty()
+    }
+
+    /// Returns whether an echo that arrives at `now` is too late to notarize a set.
+    pub(crate) fn is_acceptance_over(&self, now: Micros) -> bool {
+        self.acceptance_deadline
+            .is_some_and(|deadline| now > deadline)
+    }
+
     /// Returns the peers that have echoed this replica's set.
     pub(crate) fn find_own_set_echoers(&self) -> ReplicaMask {
         let digest = self.sets.get_direct(self.own).map(|(digest, _)| digest);
