@@ -5,8 +5,9 @@
 //! owner lists all of its waiting inputs in it. If the same 5 owners are included throughout, 3 of
 //! them are correct, and those inputs are ordered. While the bound holds, that is always so.
 //!
-//! - Once fewer than 5 owners remain in a window, the bound rises: by a quarter, and then twofold.
-//!   That is rapid up to [`MAX_RAPID_LATE_BOUND`] if echoes differ or are late, and otherwise slow.
+//! - Once fewer than 5 owners remain in a window, the bound rises: by a quarter, and then twofold, or
+//!   up to eightfold toward the distance of the farthest peer. That is rapid up to
+//!   [`MAX_RAPID_LATE_BOUND`] if echoes differ or are late, and otherwise slow.
 //! - After a complete window it halves, down to the distance of the peers that notarized the own sets.
 //! - Liars can raise it during an outage. So once the rapid rise has ended without success, the return
 //!   of a voter undoes it. Each peer can cause that once between two complete windows.
@@ -17,6 +18,8 @@ use vumara_protocol::{AGREEMENT_QUORUM, ReplicaMask};
 
 /// The first rise adds this fraction of the measured bound, so one late set costs little.
 const FIRST_RISE_DIVISOR: Micros = 4;
+/// A faulty peer can claim any distance, so that raises the bound at most by this factor at once.
+const MAX_RISE_FACTOR: Micros = 8;
 /// A slow rise keeps the bound at this fraction of the time since it first rose.
 const SLOW_RISE_DIVISOR: Micros = 64;
 
@@ -29,6 +32,17 @@ pub(crate) struct TickOutcome {
     pub(crate) is_disputed: bool,
     /// The hop bound for the fourth nearest peer that echoed this replica's set, or 0.
     pub(crate) echoer_bound: Micros,
+}
+
+/// What the last heartbeats show.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Measurements {
+    /// The peers that are neither silent nor starting.
+    pub(crate) voters: ReplicaMask,
+    /// The third highest hop bound that the replicas' round trips call for.
+    pub(crate) common_bound: Micros,
+    /// The hop bound for the farthest peer.
+    pub(crate) farthest_bound: Micros,
 }
 
 #[derive(Debug)]
@@ -49,12 +63,12 @@ pub(crate) struct LateBound {
     /// The last tick whose set was sent before `bound` last rose or was reset.
     ignored_tick: u64,
     window: Option<Window>,
+    measurements: Measurements,
     late_echo_expires_at: Micros,
     /// `bound` after the last complete window.
     sufficient_bound: Micros,
     /// Whether a window has since failed with a `bound` that could not rise rapidly.
     has_failed_at_limit: bool,
-    voters: ReplicaMask,
     /// The peers that have reset `bound` since the last complete window.
     returned_peers: ReplicaMask,
 }
@@ -64,14 +78,18 @@ impl LateBound {
         self.bound
     }
 
+    fn compute_first_bound(&self) -> Micros {
+        self.measurements.common_bound + self.measurements.common_bound / FIRST_RISE_DIVISOR
+    }
+
+    fn compute_limit(&self, now: Micros, rapid_limit: Micros) -> Micros {
+        (now.saturating_sub(self.raised_at) / SLOW_RISE_DIVISOR)
+            .max(rapid_limit.max(self.compute_first_bound()))
+            .min(MAX_LATE_BOUND)
+    }
+
     /// Records `outcome`. This replica has sent its sets through `listing_tick`.
-    pub(crate) fn record_tick(
-        &mut self,
-        now: Micros,
-        outcome: TickOutcome,
-        listing_tick: u64,
-        measured_bound: Micros,
-    ) {
+    pub(crate) fn record_tick(&mut self, now: Micros, outcome: TickOutcome, listing_tick: u64) {
         if outcome.tick <= self.ignored_tick {
             return;
         }
@@ -83,26 +101,30 @@ impl LateBound {
         window.owners = window.owners.intersection(outcome.included_owners);
         window.echoer_bound = window.echoer_bound.max(outcome.echoer_bound);
         if window.owners.len() < AGREEMENT_QUORUM {
-            if self.bound == 0 {
-                self.raised_at = now;
-            }
             // Abstentions and lost messages also exclude sets, and a longer wait would not help.
-            let rapid_limit = match outcome.is_disputed || now < self.late_echo_expires_at {
-                true => MAX_RAPID_LATE_BOUND,
-                false => 0,
-            };
-            let limit = (now.saturating_sub(self.raised_at) / SLOW_RISE_DIVISOR)
-                .clamp(rapid_limit, MAX_LATE_BOUND);
-            self.has_failed_at_limit |= self.bound >= rapid_limit.max(1);
-            self.bound = (self.bound.max(limit.min(2 * self.bound)))
-                .max(measured_bound + measured_bound / FIRST_RISE_DIVISOR);
+            let is_rapid = outcome.is_disputed || now < self.late_echo_expires_at;
+            self.raise_bound(now, if is_rapid { MAX_RAPID_LATE_BOUND } else { 0 });
             (self.window, self.ignored_tick) = (None, listing_tick);
         } else if outcome.tick >= window.last_tick {
             let bound = window.echoer_bound.clamp(self.bound / 2, self.bound);
-            self.bound = if bound > measured_bound { bound } else { 0 };
+            let is_needed = bound > self.measurements.common_bound;
+            self.bound = if is_needed { bound } else { 0 };
             (self.sufficient_bound, self.has_failed_at_limit) = (self.bound, false);
             (self.window, self.returned_peers) = Default::default();
         }
+    }
+
+    fn raise_bound(&mut self, now: Micros, rapid_limit: Micros) {
+        if self.bound == 0 {
+            self.raised_at = now;
+        }
+        self.has_failed_at_limit |= self.bound >= rapid_limit.max(1);
+        let target = match self.measurements.farthest_bound {
+            bound if bound >= self.bound * 3 / 2 => bound.min(MAX_RISE_FACTOR * self.bound),
+            _ => 2 * self.bound,
+        };
+        let limit = self.compute_limit(now, rapid_limit);
+        self.bound = (self.bound).max(target.max(self.compute_first_bound()).min(limit));
     }
 
     /// Records that a peer's echo arrived after its tick's acceptance deadline.
@@ -110,13 +132,23 @@ impl LateBound {
         self.late_echo_expires_at = now + VOTE_LIFETIME;
     }
 
-    /// Records the peers that are neither silent nor starting.
-    pub(crate) fn record_voters(&mut self, voters: ReplicaMask, listing_tick: u64) {
-        let returned = voters.difference(std::mem::replace(&mut self.voters, voters));
+    /// Records `measurements`. This replica has sent its sets through `listing_tick`.
+    pub(crate) fn record_measurements(
+        &mut self,
+        now: Micros,
+        measurements: Measurements,
+        listing_tick: u64,
+    ) {
+        let previous = std::mem::replace(&mut self.measurements, measurements);
+        let returned = measurements.voters.difference(previous.voters);
         if self.has_failed_at_limit && !returned.difference(self.returned_peers).is_empty() {
             self.returned_peers = self.returned_peers.union(returned);
             (self.bound, self.has_failed_at_limit) = (self.sufficient_bound, false);
             (self.window, self.ignored_tick) = (None, listing_tick);
         }
+        // A first rise must not outlast the long round trips that it was based on.
+        self.bound = self
+            .bound
+            .min(self.compute_limit(now, MAX_RAPID_LATE_BOUND));
     }
 }

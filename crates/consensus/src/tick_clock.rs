@@ -2,7 +2,7 @@
 //!
 //! Every value that comes from peers is ranked so that it lies between those of correct replicas.
 
-use crate::late_bound::{LateBound, TickOutcome};
+use crate::late_bound::{LateBound, Measurements, TickOutcome};
 use crate::message::Heartbeat;
 use crate::peers::Peers;
 use crate::ranking::{ReplicaList, find_third_highest};
@@ -169,7 +169,7 @@ impl TickClock {
 
     /// See [`LateBound::record_tick`].
     pub(crate) fn record_outcome(&mut self, now: Micros, outcome: TickOutcome) {
-        (self.late_bound).record_tick(now, outcome, self.get_listing_tick(), self.own_hop_bound);
+        (self.late_bound).record_tick(now, outcome, self.get_listing_tick());
     }
 
     /// Returns [`TickOutcome::echoer_bound`]. `compute_round_trip` is called only if that matters.
@@ -245,13 +245,17 @@ impl TickClock {
         };
         self.own_hop_bound =
             (quorum_bound + quorum_bound * self.extension / FULL_EXTENSION).max(min_bound);
-        let listing_tick = self.get_listing_tick();
-        (self.late_bound).record_voters(peers.find_voters(now), listing_tick);
         let bounds = list_sorted(self.own_hop_bound, &|_, heartbeat| {
             heartbeat.hop_bound_us.into()
         });
-        self.measured_bound = (find_third_highest(bounds.into_iter()).unwrap_or(0))
-            .clamp(self.own_hop_bound, MAX_HOP_BOUND);
+        let measurements = Measurements {
+            voters: peers.find_voters(now),
+            common_bound: (find_third_highest(bounds.into_iter()))
+                .map_or(self.own_hop_bound, |bound| bound.min(MAX_HOP_BOUND)),
+            farthest_bound,
+        };
+        self.measured_bound = measurements.common_bound.max(self.own_hop_bound);
+        (self.late_bound).record_measurements(now, measurements, self.get_listing_tick());
         let stated_bound = self.own_hop_bound.max(self.late_bound.get_bound());
         let bounds = list_sorted(stated_bound, &|_, heartbeat| {
             heartbeat.hop_bound_us.max(heartbeat.late_bound_us).into()

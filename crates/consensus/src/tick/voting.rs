@@ -92,7 +92,7 @@ impl Tick {
             return Some(true);
         }
         let timeout_at = self.get_timeout(context, owner, ballot)?;
-        context.is_due(timeout_at).then_some(false)
+        (context.is_due(timeout_at) || self.is_opposed_elsewhere(owner, ballot)).then_some(false)
     }
 
     /// Counts and sends a vote that has become durable. After ballot 1 the evidence goes with it,
@@ -165,6 +165,14 @@ impl Tick {
         let is_yes = |claim: &Claim| matches!(claim, Claim::Votes { ballot: 1, yes, .. } if yes.contains(owner));
         (self.acceptance_deadline.is_some() && !self.has_opposing_echoes(owner))
             || self.find_signers(is_yes).len() >= MATCH_QUORUM
+    }
+
+    /// Returns whether a correct replica has voted no in `ballot`. A distant replica has a longer
+    /// timeout than the others, who may need its vote for the rejection.
+    fn is_opposed_elsewhere(&self, owner: ReplicaId, ballot: Ballot) -> bool {
+        let is_no = |claim: &Claim| matches!(claim, Claim::Votes { ballot: other, no, .. } if *other == ballot && no.contains(owner));
+        self.statements.summary.voters.len() >= MATCH_QUORUM
+            && self.find_signers(is_no).len() >= MATCH_QUORUM
     }
 
     /// Returns when to stop waiting in `ballot`. A replica that never got 5 echoes times ballot 1
