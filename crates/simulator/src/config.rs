@@ -1,6 +1,6 @@
 //! What is fixed for one simulation.
 
-use crate::{MILLISECOND, Micros, Random, SwitchConfig, Topology};
+use crate::{MILLISECOND, Micros, Random, SECOND, SwitchConfig, Topology};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use vumara_consensus::Settings;
@@ -36,11 +36,13 @@ pub struct Config {
     pub processor_slowdowns: [u64; REPLICA_COUNT],
     /// A replica's threads share one processor, which also authenticates [`crate::Fault::Load`].
     pub has_single_core: bool,
+    /// The longest wait that [`crate::Check::Deadline`] accepts.
+    pub deadline_us: Micros,
     /// Exempts reports from the deadline, for a load above the capacity.
     pub is_overloaded: bool,
     /// The mean duration of a log sync.
     pub sync_us: Micros,
-    /// By replica, what each log sync takes in addition. The deadline applies whatever this is.
+    /// By replica, what each log sync takes in addition. That does not suspend the deadline.
     pub extra_sync_us: [Micros; REPLICA_COUNT],
     /// The mean duration of executing one batch.
     pub execution_us: Micros,
@@ -74,6 +76,7 @@ impl Default for Config {
             processor_slowdowns: [1; _],
             extra_sync_us: [0; _],
             has_single_core: false,
+            deadline_us: SECOND,
             is_overloaded: false,
             sync_us: 500,
             execution_us: 200,
@@ -118,6 +121,7 @@ impl Config {
             processor_slowdowns: [1; _],
             extra_sync_us: [0; _],
             has_single_core: false,
+            deadline_us: SECOND,
             is_overloaded: false,
             sync_us: choose(&[300, 1_000, 3_000]),
             execution_us: choose(&[50, 300, 2_000]),

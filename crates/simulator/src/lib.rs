@@ -39,8 +39,9 @@
 //! - **5,000,000,000:** The 4 ranges repeat with switches, so 6,000,000,000 also has changes,
 //!   8,000,000,000 upgrades, and 9,000,000,000 networks.
 //! - **10,000,000,000:** All of those but the networks repeat with 2 liars that attack progress
-//!   throughout. One or 2 correct replicas have a round trip of up to 100 ms, syncs that take up to
-//!   50 ms more, or down to an eighth of a processor. The deadline applies all the same.
+//!   throughout. One or 2 correct replicas have a round trip of up to 150 ms, syncs that take up to
+//!   50 ms more, or down to an eighth of a processor. The longest wait is 1 s, plus 12 times the
+//!   longest hop and sync.
 //!
 //! # Switches
 //!

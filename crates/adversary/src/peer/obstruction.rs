@@ -127,7 +127,12 @@ impl Obstructor {
             ReplicaMask::of(owner),
         );
         let (ballot, is_yes) = match statement.claim {
-            Claim::Echo(digests) => return race.digest = race.digest.or(digests[owner.index()]),
+            Claim::Echo(digests) => {
+                race.digest = race.digest.or(digests[owner.index()]);
+                // Beside 4 correct replicas, this completes the 5 echoes that start the timeouts.
+                let abstention = context.knowledge.sign_claim(tick, Claim::Abstain);
+                return context.send_message(ReplicaMask::of(statement.signer), abstention);
+            }
             Claim::Votes { ballot, yes, no } if yes.union(no).contains(owner) => {
                 (ballot, yes.contains(owner))
             }
@@ -248,10 +253,10 @@ impl Behaviour for Obstructor {
             }
             (Obstruction::Ballots, Message::Set(set)) => {
                 // One echo fewer than a notarization needs.
-                let selected = match knowledge.list_faulty().iter().next() == Some(set.owner) {
-                    true => knowledge.select_victims(0, MATCH_QUORUM as u8),
-                    false => return broadcast_claims(context, tick, [Claim::Abstain]),
-                };
+                let is_raced = knowledge.list_faulty().iter().next() == Some(set.owner);
+                let selected = knowledge.select_victims(0, u8::from(is_raced) * MATCH_QUORUM as u8);
+                let abstention = knowledge.sign_claim(tick, Claim::Abstain);
+                context.send_message(recipients.difference(selected), abstention);
                 context.send_message(recipients.intersection(selected), message)
             }
             (Obstruction::Rotation, Message::Set(_)) => context.send_message(recipients, message),

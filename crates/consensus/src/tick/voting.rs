@@ -167,12 +167,14 @@ impl Tick {
             || self.find_signers(is_yes).len() >= MATCH_QUORUM
     }
 
-    /// Returns whether a correct replica has voted no in `ballot`. A distant replica has a longer
-    /// timeout than the others, who may need its vote for the rejection.
+    /// Returns whether the correct replicas can no longer decide in `ballot`: one has voted no in it, or
+    /// yes in the one before. The others may need this replica's no, and a distant one has a long timeout.
     fn is_opposed_elsewhere(&self, owner: ReplicaId, ballot: Ballot) -> bool {
         let is_no = |claim: &Claim| matches!(claim, Claim::Votes { ballot: other, no, .. } if *other == ballot && no.contains(owner));
-        self.statements.summary.voters.len() >= MATCH_QUORUM
-            && self.find_signers(is_no).len() >= MATCH_QUORUM
+        let previous = self.statements.get_instance(owner).get_tally(ballot - 1);
+        previous.yes.len() >= MATCH_QUORUM
+            || (self.statements.summary.voters.len() >= MATCH_QUORUM
+                && self.find_signers(is_no).len() >= MATCH_QUORUM)
     }
 
     /// Returns when to stop waiting in `ballot`. A replica that never got 5 echoes times ballot 1

@@ -123,7 +123,12 @@ impl Scheduler {
             // Switches take seconds, and a seed's cost is proportional to its ticks.
             config.settings.min_tick_interval_us = 16 * MILLISECOND;
         }
-        Self::with_simulation(Simulation::new(config).omit_serials(), seed, random)
+        // The limit for unequal replicas is that of one input, and a lift without a serial takes two.
+        let simulation = match Simulation::new(config) {
+            simulation if seed >= FIRST_UNEQUAL_SEED => simulation,
+            simulation => simulation.omit_serials(),
+        };
+        Self::with_simulation(simulation, seed, random)
     }
 
     fn with_simulation(simulation: Simulation, seed: u64, random: Random) -> Self {

@@ -1,13 +1,19 @@
 //! Draws clusters whose correct replicas are unequal, beside 2 liars that attack progress.
 
 use super::Scheduler;
-use crate::{Behaviour, Config, Fault, MILLISECOND, Random, Topology};
+use crate::{Behaviour, Config, Fault, MILLISECOND, Micros, Random, SECOND, Topology};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use vumara_adversary::peer::{Obstruction, PeerFault};
 use vumara_protocol::{MAX_FAULTY_COUNT, ReplicaId};
 
 const DISTANT_SITE: usize = 3;
+
+/// Returns the bound that `docs/design.md` states for liars beside unequal replicas.
+fn compute_wait_limit(config: &Config) -> Micros {
+    let sync_us = config.sync_us + config.extra_sync_us.iter().max().unwrap_or(&0);
+    SECOND + 12 * (config.topology.compute_max_delay() + sync_us)
+}
 
 /// Gives 1 or 2 correct replicas each of some handicaps: a distant site, a slow disk, a slow processor.
 pub(super) fn add_handicaps(config: &mut Config) {
@@ -26,7 +32,7 @@ pub(super) fn add_handicaps(config: &mut Config) {
         (correct.iter().sample(&mut random, count), value)
     };
     if kinds & 1 != 0 {
-        let (replicas, delay_ms) = draw_handicap(&[15, 30, 50]);
+        let (replicas, delay_ms) = draw_handicap(&[15, 30, 50, 75]);
         let near_delay_us = config.topology.delays_us[0][1];
         config.topology = Topology {
             sites: [0, 0, 1, 1, 2, 2, 0],
@@ -54,6 +60,7 @@ pub(super) fn add_handicaps(config: &mut Config) {
             config.processor_slowdowns[replica.index()] = factor;
         }
     }
+    config.deadline_us = compute_wait_limit(config);
 }
 
 impl Scheduler {

@@ -9,6 +9,7 @@ mod load;
 mod missed_deadlines;
 mod notifications;
 mod pacing;
+mod progress;
 mod recovery;
 mod restarts;
 mod slow_replicas;

@@ -1,0 +1,199 @@
+//! Liars that attack progress beside a correct replica that is slow, distant or absent.
+
+use crate::support::*;
+use vumara_adversary::peer::{Obstruction, PeerFault};
+use vumara_protocol::{Ballot, Claim, ReplicaId};
+use vumara_simulator::{Config, Fault, FaultId, Healing, MILLISECOND, Topology};
+
+/// E is alone at a distant site, and the others are 0.2 ms apart.
+fn create_distant_config(round_trip_ms: u64) -> Config {
+    Config {
+        topology: Topology {
+            sites: [0, 0, 0, 0, 1, 0, 0],
+            ..Topology::with_delay(round_trip_ms * MILLISECOND / 2)
+        },
+        ..create_site_config(0, &[X, Y])
+    }
+}
+
+fn create_slow_disk_config(sync_ms: u64) -> Config {
+    let mut config = create_distant_config(0);
+    config.extra_sync_us[E.index()] = sync_ms * MILLISECOND;
+    config
+}
+
+fn begin_obstruction(cluster: &mut Cluster, liars: &[ReplicaId], variant: Obstruction) -> FaultId {
+    cluster.begin_attack(liars, PeerFault::Obstruction(Some(variant)))
+}
+
+fn find_highest_ballot(cluster: &Cluster) -> Ballot {
+    let statements = cluster.log.list_statements(A).into_iter();
+    let ballots = statements.filter_map(|statement| match statement.claim {
+        Claim::Votes { ballot, .. } => Some(ballot),
+        _ => None,
+    });
+    ballots.max().unwrap_or(0)
+}
+
+/// The attack covers every order of the coordinators.
+#[test]
+fn liars_cannot_use_up_ballots_beside_a_slow_disk() {
+    for (sync_ms, limit_ms) in [(20, 300), (100, 1_000)] {
+        let mut cluster = Cluster::start_scripted(create_slow_disk_config(sync_ms));
+        cluster.clear_filter();
+        begin_obstruction(&mut cluster, &[X, Y], Obstruction::Ballots);
+        cluster.run_for_ms(4_000);
+        let ballot = find_highest_ballot(&cluster);
+        assert!((4..=9).contains(&ballot), "ballot={ballot}");
+        cluster.finish_within(limit_ms);
+    }
+}
+
+/// Y has crashed, and E is paused while X races the votes of the other 4.
+#[test]
+fn liar_cannot_lengthen_ballot_timeouts_during_an_outage() {
+    for start_ms in (0..7).map(|index| index * 512) {
+        let mut cluster = Cluster::start_scripted(create_distant_config(0));
+        cluster.stop_replicas(&[Y]);
+        cluster.run_for_ms(start_ms);
+        cluster.clear_filter();
+        let replicas = to_mask(&[E]);
+        let pause = cluster.simulation.begin_fault(Fault::Pause { replicas });
+        begin_obstruction(&mut cluster, &[X], Obstruction::Ballots);
+        cluster.run_for_ms(5_000);
+        let ballot = find_highest_ballot(&cluster);
+        assert!((4..=11).contains(&ballot), "ballot={ballot}");
+        cluster.stop_replicas(&[X]);
+        cluster.simulation.end_fault(pause);
+        cluster.finish_recovery_within(200);
+    }
+}
+
+#[test]
+fn near_liars_cannot_exclude_correct_sets_beside_a_distant_replica() {
+    use Obstruction::*;
+    // Each ballot that the liars force takes 1 or 2 round trips to E.
+    for (variant, round_trip_ms, limit_ms) in [
+        (Exclusions, 60, 300),
+        (Exclusions, 150, 600),
+        (Abstentions, 150, 600),
+        (Rotation, 150, 600),
+        (Returns, 150, 800),
+        (Ballots, 60, 600),
+    ] {
+        let mut cluster = Cluster::start_scripted(create_distant_config(round_trip_ms));
+        begin_obstruction(&mut cluster, &[X, Y], variant);
+        cluster.run_for_ms(2_000);
+        println!("variant={variant:?} round_trip_ms={round_trip_ms}");
+        cluster.finish_within(limit_ms);
+    }
+}
+
+#[test]
+fn liars_that_behave_until_the_hop_bound_has_fallen_gain_nothing() {
+    let mut cluster = Cluster::start_scripted(create_distant_config(150));
+    for _ in 0..2 {
+        let attack = begin_obstruction(&mut cluster, &[X, Y], Obstruction::Exclusions);
+        cluster.run_for_ms(1_000);
+        cluster.simulation.end_fault(attack);
+        cluster.wait_until(|cluster| cluster.get_status(A).hop_bound_us < 10 * MILLISECOND);
+    }
+    cluster.finish_within(600);
+}
+
+/// No cluster with this round trip meets the deadline under attack, but its hop bound rises far enough.
+#[test]
+fn inputs_are_ordered_beside_a_replica_that_needs_more_than_the_rapid_rise() {
+    let config = Config {
+        deadline_us: 15_000 * MILLISECOND,
+        ..create_distant_config(300)
+    };
+    let mut cluster = Cluster::start_scripted(config);
+    cluster.run_for_ms(1_000);
+    begin_obstruction(&mut cluster, &[X, Y], Obstruction::Exclusions);
+    cluster.run_for_ms(15_000);
+    cluster.simulation.take_waits();
+    cluster.run_for_ms(5_000);
+    cluster.finish_within(1_500);
+}
+
+/// The heartbeats of E are prompt, so no round trip shows that its echoes take 100 ms.
+#[test]
+fn liars_cannot_exclude_correct_sets_beside_late_echoes() {
+    let mut cluster = Cluster::start_scripted(create_distant_config(0));
+    cluster.set_filter(&[], |from, _, message| match get_statements(message) {
+        [_, ..] if from == E => vumara_simulator::Delivery::Delay(100 * MILLISECOND),
+        _ => vumara_simulator::Delivery::Deliver,
+    });
+    begin_obstruction(&mut cluster, &[X, Y], Obstruction::Exclusions);
+    cluster.run_for_ms(5_000);
+    cluster.finish_within(1_000);
+}
+
+/// Each pause of E makes some ticks short.
+#[test]
+fn abstentions_in_advance_do_not_outrun_a_slow_disk() {
+    let mut cluster = Cluster::start_scripted(create_slow_disk_config(100));
+    begin_obstruction(&mut cluster, &[X, Y], Obstruction::Abstentions);
+    let first_tick = cluster.get_status(A).tick;
+    for _ in 0..4 {
+        let replicas = to_mask(&[E]);
+        let pause = cluster.simulation.begin_fault(Fault::Pause { replicas });
+        cluster.run_for_ms(100);
+        cluster.simulation.end_fault(pause);
+        cluster.run_for_ms(1_400);
+    }
+    let tick_count = cluster.get_status(A).tick - first_tick;
+    assert!(tick_count <= 6 * 160, "tick_count={tick_count}");
+    cluster.finish_within(600);
+}
+
+/// While E is cut off, the liars look like distant correct replicas.
+#[test]
+fn hop_bound_that_liars_raised_in_an_outage_ends_with_it() {
+    let mut cluster = Cluster::start_scripted(create_distant_config(0));
+    begin_obstruction(&mut cluster, &[X, Y], Obstruction::Exclusions);
+    let partition = cluster.partition_replicas(&[E], Healing::Reconnect);
+    cluster.run_for_ms(20_000);
+    assert!(cluster.get_status(A).hop_bound_us > 200 * MILLISECOND);
+    cluster.simulation.end_fault(partition);
+    cluster.run_for_ms(1_000);
+    assert!(cluster.get_status(A).hop_bound_us < 10 * MILLISECOND);
+    cluster.finish_recovery_within(400);
+}
+
+/// The liars help 2 of the 4 near owners and the distant one, so every window has 5 common owners.
+/// The client reaches A, and the others cannot tell A from a liar.
+#[test]
+#[should_panic(expected = "check: Deadline")]
+fn device_that_reaches_3_replicas_is_served_beside_a_distant_replica() {
+    use vumara_consensus::message::Message;
+    use vumara_protocol::{ReplicaMask, TickStatement};
+    let mut cluster = Cluster::start_scripted(create_distant_config(150));
+    cluster.isolate_client();
+    let identities = [X, Y].map(|liar| cluster.simulation.get_faulty_identity(liar));
+    cluster.set_filter(&[], move |from, _, message| {
+        let Some((identity, [held])) =
+            (identities.iter().find(|it| it.replica == from)).zip(Some(get_statements(message)))
+        else {
+            return vumara_simulator::Delivery::Deliver;
+        };
+        let denied = ReplicaMask::of(A);
+        let claim = match held.claim.clone() {
+            Claim::Echo(mut digests) => {
+                digests[A.index()] = None;
+                Claim::Echo(digests)
+            }
+            Claim::Votes { ballot: 1, yes, no } => Claim::Votes {
+                ballot: 1,
+                yes: yes.difference(denied),
+                no: no.union(denied),
+            },
+            claim => claim,
+        };
+        let statement = TickStatement::sign(identity, held.tick, claim);
+        replace_with(Message::Statements(vec![statement.into()]))
+    });
+    cluster.run_for_ms(2_000);
+    cluster.finish();
+}
