@@ -78,16 +78,6 @@ impl LateBound {
         self.bound
     }
 
-    fn compute_first_bound(&self) -> Micros {
-        self.measurements.common_bound + self.measurements.common_bound / FIRST_RISE_DIVISOR
-    }
-
-    fn compute_limit(&self, now: Micros, rapid_limit: Micros) -> Micros {
-        (now.saturating_sub(self.raised_at) / SLOW_RISE_DIVISOR)
-            .max(rapid_limit.max(self.compute_first_bound()))
-            .min(MAX_LATE_BOUND)
-    }
-
     /// Records `outcome`. This replica has sent its sets through `listing_tick`.
     pub(crate) fn record_tick(&mut self, now: Micros, outcome: TickOutcome, listing_tick: u64) {
         if outcome.tick <= self.ignored_tick {
@@ -103,7 +93,7 @@ impl LateBound {
         if window.owners.len() < AGREEMENT_QUORUM {
             // Abstentions and lost messages also exclude sets, and a longer wait would not help.
             let is_rapid = outcome.is_disputed || now < self.late_echo_expires_at;
-            self.raise_bound(now, if is_rapid { MAX_RAPID_LATE_BOUND } else { 0 });
+            self.raise_bound(now, is_rapid);
             (self.window, self.ignored_tick) = (None, listing_tick);
         } else if outcome.tick >= window.last_tick {
             let bound = window.echoer_bound.clamp(self.bound / 2, self.bound);
@@ -114,17 +104,28 @@ impl LateBound {
         }
     }
 
-    fn raise_bound(&mut self, now: Micros, rapid_limit: Micros) {
+    fn raise_bound(&mut self, now: Micros, is_rapid: bool) {
+        let Measurements {
+            common_bound,
+            farthest_bound,
+            ..
+        } = self.measurements;
+        let first_bound = common_bound + common_bound / FIRST_RISE_DIVISOR;
+        let rapid_limit = match is_rapid {
+            true => MAX_RAPID_LATE_BOUND,
+            false => MAX_RAPID_LATE_BOUND.min(first_bound),
+        };
         if self.bound == 0 {
             self.raised_at = now;
         }
-        self.has_failed_at_limit |= self.bound >= rapid_limit.max(1);
-        let target = match self.measurements.farthest_bound {
-            bound if bound >= self.bound * 3 / 2 => bound.min(MAX_RISE_FACTOR * self.bound),
-            _ => 2 * self.bound,
+        self.has_failed_at_limit |= self.bound >= rapid_limit;
+        let target = match farthest_bound >= self.bound * 3 / 2 {
+            true => farthest_bound.min(MAX_RISE_FACTOR * self.bound),
+            false => 2 * self.bound,
         };
-        let limit = self.compute_limit(now, rapid_limit);
-        self.bound = (self.bound).max(target.max(self.compute_first_bound()).min(limit));
+        let limit = (now.saturating_sub(self.raised_at) / SLOW_RISE_DIVISOR)
+            .clamp(rapid_limit, MAX_LATE_BOUND);
+        self.bound = self.bound.max(target.max(first_bound).min(limit));
     }
 
     /// Records that a peer's echo arrived after its tick's acceptance deadline.
@@ -133,12 +134,7 @@ impl LateBound {
     }
 
     /// Records `measurements`. This replica has sent its sets through `listing_tick`.
-    pub(crate) fn record_measurements(
-        &mut self,
-        now: Micros,
-        measurements: Measurements,
-        listing_tick: u64,
-    ) {
+    pub(crate) fn record_measurements(&mut self, measurements: Measurements, listing_tick: u64) {
         let previous = std::mem::replace(&mut self.measurements, measurements);
         let returned = measurements.voters.difference(previous.voters);
         if self.has_failed_at_limit && !returned.difference(self.returned_peers).is_empty() {
@@ -146,9 +142,5 @@ impl LateBound {
             (self.bound, self.has_failed_at_limit) = (self.sufficient_bound, false);
             (self.window, self.ignored_tick) = (None, listing_tick);
         }
-        // A first rise must not outlast the long round trips that it was based on.
-        self.bound = self
-            .bound
-            .min(self.compute_limit(now, MAX_RAPID_LATE_BOUND));
     }
 }

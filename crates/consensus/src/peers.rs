@@ -2,7 +2,7 @@
 //!
 //! # Limits per peer
 //!
-//! - **Ticks:** Up to 64 past the last decided one, with one set and 24 unverified statements each.
+//! - **Ticks:** Up to 64 past the last decided one, with one set, 2 unverified echoes and 24 such votes each.
 //!   A signature is verified only when it can complete a quorum.
 //! - **Sets:** 16 bytes per device per second, and at least 8 MiB/s. Each held set is passed on
 //!   once outside the budgets.

@@ -255,7 +255,7 @@ impl TickClock {
             farthest_bound,
         };
         self.measured_bound = measurements.common_bound.max(self.own_hop_bound);
-        (self.late_bound).record_measurements(now, measurements, self.get_listing_tick());
+        (self.late_bound).record_measurements(measurements, self.get_listing_tick());
         let stated_bound = self.own_hop_bound.max(self.late_bound.get_bound());
         let bounds = list_sorted(stated_bound, &|_, heartbeat| {
             heartbeat.hop_bound_us.max(heartbeat.late_bound_us).into()

@@ -11,6 +11,8 @@ mod reporting;
 mod serving_tests;
 #[cfg(test)]
 mod signature_budget_tests;
+#[cfg(test)]
+mod statement_work_tests;
 mod ticking;
 #[cfg(test)]
 mod upgrade_tests;
@@ -114,6 +116,8 @@ pub struct Node {
     confirmations: Confirmations,
     /// By peer, the votes that its last heartbeat repeated.
     live_votes: LiveVotes<Vec<VoteId>>,
+    /// By peer, the last tick that it states to have applied.
+    applied_ticks: LiveVotes<u64>,
     /// By peer, the tick through which it states that the epoch has no batch.
     empty_ticks: LiveVotes<u64>,
     pipeline: BatchPipeline,
@@ -188,6 +192,7 @@ impl Node {
             challenges: Challenges::new(seed),
             confirmations: Confirmations::default(),
             live_votes: LiveVotes::default(),
+            applied_ticks: LiveVotes::default(),
             empty_ticks: LiveVotes::default(),
             pipeline: BatchPipeline::new(
                 identity.clone(),

@@ -313,6 +313,7 @@ impl Node {
             self.pipeline
                 .compare_result(now, sender, expires_at, height, result);
         }
+        (self.applied_ticks).record_vote(sender, expires_at, heartbeat.applied_tick);
         if heartbeat.vote_ids.contains(&NO_BATCH_VOTE_ID) {
             (self.empty_ticks).record_vote(sender, expires_at, heartbeat.applied_tick);
         }

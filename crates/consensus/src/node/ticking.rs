@@ -77,7 +77,9 @@ impl Node {
     /// Lets this replica sign the ticks that newly decided ones open.
     pub(super) fn open_ticks(&mut self, now: Micros) {
         let first_tick = self.participation.get_max_tick() + 1;
-        let decided_tick = (self.ledger.get_applied_tick()).max(self.get_peers_applied_tick(now));
+        // The result is kept, so the heartbeats of successive liars in a backlog must not add up.
+        let peers_tick = find_third_highest(self.applied_ticks.iter_live(now).map(|it| *it.1));
+        let decided_tick = (self.ledger.get_applied_tick()).max(peers_tick.unwrap_or(0));
         self.participation.record_decided_tick(decided_tick);
         (self.ticks).wake_ticks(first_tick..=self.participation.get_max_tick());
         if self.ledger.awaits_predecessor() {

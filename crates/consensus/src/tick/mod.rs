@@ -260,6 +260,8 @@ impl Tick {
             (start + 2 * context.hop_bound).max(quorum_at + context.hop_bound / 4)
         });
         self.statements.discard_expired(context.now);
+        // One forgery per poll is verified, however many ticks have one.
+        self.statements.discard_unverified(context.forgers);
         let has_echo_quorum = self.acceptance_deadline.is_some();
         let forgers = (self.statements).verify_needed(&context.identity.cluster, has_echo_quorum);
         context.forgers = context.forgers.union(forgers);

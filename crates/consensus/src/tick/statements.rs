@@ -1,7 +1,7 @@
 //! The statements that a replica holds about one tick.
 //!
-//! A signature is verified only when its statement can complete a quorum, so a faulty replica
-//! cannot cause much more work than a correct one.
+//! A signature is verified only when its statement can complete a quorum, and is kept only if it does.
+//! Every quorum has correct signers, so faulty replicas cannot cause much more work than correct ones.
 
 use super::summary::{ALL_CLAIMS, Summary, TIMELY_ECHOES};
 use crate::Micros;
@@ -11,12 +11,21 @@ use crate::timing::VOTE_LIFETIME;
 use std::cell::LazyCell;
 use std::sync::Arc;
 use vumara_protocol::{
-    AGREEMENT_QUORUM, Claim, Cluster, REPLICA_COUNT, ReplicaId, ReplicaMask, TickStatement,
+    AGREEMENT_QUORUM, Claim, Cluster, MAX_FAULTY_COUNT, REPLICA_COUNT, ReplicaId, ReplicaMask,
+    TickStatement,
 };
 
-/// The unverified statements that are kept per signer. A correct replica makes 2 about a tick, and
+/// The unverified votes that are kept per signer. A correct replica makes 1 about a tick, and
 /// up to 7 per ballot if messages are late. Older ones are sent again on request.
 const MAX_RETAINED_COUNT: usize = 24;
+
+/// A correct replica signs one echo. A second one proves a lie.
+const MAX_RETAINED_ECHO_COUNT: usize = 2;
+/// The echoes that one step takes from each sender. A correct one holds at most 2 per owner from each
+/// faulty signer, since each has completed a quorum. Counting them takes quadratic time.
+const MAX_ARRIVED_ECHO_COUNT: usize = REPLICA_COUNT + 2 * REPLICA_COUNT * MAX_FAULTY_COUNT;
+/// A verification stops after the first batch of this size that fails.
+const MAX_BATCH_SIZE: usize = 32;
 
 type Instances = [Instance; REPLICA_COUNT];
 
@@ -50,8 +59,8 @@ pub(crate) struct Statements {
     timely_instances: Instances,
     verified: Vec<VerifiedStatement>,
     unverified: Vec<Arrival>,
-    /// By sender, the statements since the last verification.
-    arrival_counts: [usize; REPLICA_COUNT],
+    /// By sender, the new votes and echoes since the last verification.
+    arrival_counts: [[usize; 2]; REPLICA_COUNT],
     has_new_candidates: bool,
     pub(crate) summary: Summary,
 }
@@ -81,6 +90,18 @@ fn record_statement(instances: &mut Instances, owners: ReplicaMask, statement: &
 
 fn is_echo(statement: &TickStatement) -> bool {
     matches!(statement.claim, Claim::Echo(_))
+}
+
+/// Returns the sender of the first of `arrivals` whose signature is invalid.
+fn find_forger(cluster: &Cluster, arrivals: &[Arrival]) -> Option<ReplicaId> {
+    let is_invalid = |batch: &&[Arrival]| {
+        let statements: Vec<_> = batch.iter().map(|held| &*held.statement).collect();
+        !TickStatement::are_all_valid(cluster, &statements)
+    };
+    let mut invalid = arrivals.chunks(MAX_BATCH_SIZE).filter(is_invalid).flatten();
+    invalid
+        .find(|held| !held.statement.is_valid(cluster))
+        .map(|held| held.sender)
 }
 
 /// Returns whether `statement` adds a signer that `held` lacks to a quorum that `possible` has.
@@ -186,13 +207,15 @@ impl Statements {
 
     /// Holds `arrival` for the next [`Self::verify_needed`], unless its sender is over its limit.
     pub(crate) fn add_arrival(&mut self, arrival: Arrival) {
-        let count = &mut self.arrival_counts[arrival.sender.index()];
-        *count += 1;
-        if *count > MAX_STATEMENTS_PER_MESSAGE {
-            return;
-        }
+        // A repair may repeat any number of held statements before the missing ones.
         if self.is_verified(&arrival.statement) {
             return self.add_trusted(arrival.statement, arrival.timely_owners, false);
+        }
+        let kind = usize::from(is_echo(&arrival.statement));
+        let count = &mut self.arrival_counts[arrival.sender.index()][kind];
+        *count += 1;
+        if *count > [MAX_STATEMENTS_PER_MESSAGE, MAX_ARRIVED_ECHO_COUNT][kind] {
+            return;
         }
         // Each repair sends an unverified statement again, and the copies must not displace others.
         let is_copy = |held: &&mut Arrival| {
@@ -213,7 +236,7 @@ impl Statements {
     /// Keeps each signer's newest own statements, up to 2 ballots ahead. What a correct replica passes on is a whole
     /// quorum, so the rest of that is of no use later.
     fn trim_unverified(&mut self) {
-        let mut counts = [0; REPLICA_COUNT];
+        let mut counts = [[0; 2]; REPLICA_COUNT];
         let ballots = self.instances.iter().map(Instance::get_current_ballot);
         let max_ballot = LazyCell::new(|| ballots.max().unwrap_or(1) + 2);
         self.unverified.reverse();
@@ -221,8 +244,10 @@ impl Statements {
             let is_near = !matches!(held.statement.claim, Claim::Votes { ballot: ballot @ 2.., .. }
                 if ballot > *max_ballot);
             let is_direct = is_near && held.sender == held.statement.signer;
-            counts[held.sender.index()] += usize::from(is_direct);
-            is_direct && counts[held.sender.index()] <= MAX_RETAINED_COUNT
+            let kind = usize::from(is_echo(&held.statement));
+            let count = &mut counts[held.sender.index()][kind];
+            *count += usize::from(is_direct);
+            is_direct && *count <= [MAX_RETAINED_COUNT, MAX_RETAINED_ECHO_COUNT][kind]
         });
         self.unverified.reverse();
         self.arrival_counts = Default::default();
@@ -233,7 +258,9 @@ impl Statements {
         &self,
         statement: &TickStatement,
     ) -> Option<(&Arc<TickStatement>, Option<ReplicaId>)> {
-        let unverified = (self.unverified.iter().take(MAX_RETAINED_COUNT))
+        let unverified = (self.unverified.iter())
+            .take(REPLICA_COUNT * (MAX_RETAINED_COUNT + MAX_RETAINED_ECHO_COUNT))
+            .filter(|held| held.statement.signer == statement.signer)
             .map(|held| (&held.statement, Some(held.sender)));
         (self
             .iter_signed_by(statement.signer)
@@ -266,18 +293,24 @@ impl Statements {
     ) -> ReplicaMask {
         let mut forgers = ReplicaMask::default();
         while std::mem::take(&mut self.has_new_candidates) && !self.unverified.is_empty() {
-            let needed = self.take_needed(has_echo_quorum);
-            let statements: Vec<_> = needed.iter().map(|held| &*held.statement).collect();
-            let are_all_valid = TickStatement::are_all_valid(cluster, &statements);
-            for held in needed {
-                if are_all_valid || held.statement.is_valid(cluster) {
-                    self.add_trusted(held.statement, held.timely_owners, false);
-                } else {
-                    forgers.insert(held.sender);
-                }
+            let mut needed = self.take_needed(has_echo_quorum);
+            // Every false quorum has a forged signature, so in this order few valid ones precede the first.
+            needed.sort_by_key(|held| match held.statement.claim {
+                Claim::Votes { ballot, .. } => ballot,
+                _ => 0,
+            });
+            if let Some(forger) = find_forger(cluster, &needed) {
+                // The valid ones may complete nothing without it, and a liar can sign any number of those.
+                forgers.insert(forger);
+                self.unverified.append(&mut needed);
+                self.discard_unverified(forgers);
+                self.has_new_candidates = true;
+                continue;
             }
-            self.discard_unverified(forgers);
-            self.has_new_candidates = !are_all_valid;
+            for held in needed {
+                self.add_trusted(held.statement, held.timely_owners, false);
+            }
+            self.has_new_candidates = false;
         }
         self.trim_unverified();
         forgers

@@ -24,6 +24,8 @@ const MAX_BATCHES_PER_MESSAGE: u32 = 4_096;
 const WORK_PER_BATCH: Duration = Duration::from_micros(1);
 /// Ordering compares a statement with the others of its tick, which takes 1 µs when that is full.
 const WORK_PER_STATEMENT: Duration = Duration::from_micros(2);
+/// Each message about a tick causes a step of that tick.
+const WORK_PER_TICK_STEP: Duration = Duration::from_micros(12);
 /// The charge for a violation of the protocol. It stops the peer's link for 8 times as long.
 const VIOLATION_WORK: Duration = Duration::from_millis(4);
 
@@ -138,9 +140,13 @@ impl PeerLinks {
                 Event::Message(peer, bytes) => match decode_message(bytes) {
                     Ok(message) => {
                         work = WORK_PER_BATCH * Message::count_encoded_batches(bytes);
-                        if let Message::Statements(statements) = &message {
-                            work += WORK_PER_STATEMENT * statements.len() as u32;
-                        }
+                        work += match &message {
+                            Message::Statements(statements) => {
+                                WORK_PER_TICK_STEP.max(WORK_PER_STATEMENT * statements.len() as u32)
+                            }
+                            Message::Proposal { .. } => WORK_PER_TICK_STEP,
+                            _ => Duration::ZERO,
+                        };
                         events.push(LinkEvent::Message(peer, message));
                     }
                     Err(error) => work = record_violation(&self.metrics, peer, &error.to_string()),
