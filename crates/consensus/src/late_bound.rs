@@ -7,7 +7,7 @@
 //!
 //! - Once fewer than 5 owners remain in a window, the bound rises: by a quarter, and then twofold, or
 //!   up to eightfold toward the distance of the farthest peer. That is rapid up to
-//!   [`MAX_RAPID_LATE_BOUND`] if echoes differ or are late, and otherwise slow.
+//!   [`MAX_RAPID_LATE_BOUND`] if an excluded set's echoes differ or are late, and otherwise slow.
 //! - After a complete window it halves, down to the distance of the peers that notarized the own sets.
 //! - Liars can raise it during an outage. So once the rapid rise has ended without success, the return
 //!   of a voter undoes it. Each peer can cause that once between two complete windows.
@@ -28,8 +28,8 @@ const SLOW_RISE_DIVISOR: Micros = 64;
 pub(crate) struct TickOutcome {
     pub(crate) tick: u64,
     pub(crate) included_owners: ReplicaMask,
-    /// Whether two echoes differ.
-    pub(crate) is_disputed: bool,
+    /// The owners about whose sets two echoes differ.
+    pub(crate) disputed_owners: ReplicaMask,
     /// The hop bound for the fourth nearest peer that echoed this replica's set, or 0.
     pub(crate) echoer_bound: Micros,
 }
@@ -92,7 +92,11 @@ impl LateBound {
         window.echoer_bound = window.echoer_bound.max(outcome.echoer_bound);
         if window.owners.len() < AGREEMENT_QUORUM {
             // Abstentions and lost messages also exclude sets, and a longer wait would not help.
-            let is_rapid = outcome.is_disputed || now < self.late_echo_expires_at;
+            let is_rapid = !outcome
+                .disputed_owners
+                .difference(outcome.included_owners)
+                .is_empty()
+                || now < self.late_echo_expires_at;
             self.raise_bound(now, is_rapid);
             (self.window, self.ignored_tick) = (None, listing_tick);
         } else if outcome.tick >= window.last_tick {
@@ -128,7 +132,7 @@ impl LateBound {
         self.bound = self.bound.max(target.max(first_bound).min(limit));
     }
 
-    /// Records that a peer's echo arrived after its tick's acceptance deadline.
+    /// Records that a peer's echo arrived too late for a set that lacked echoes.
     pub(crate) fn record_late_echo(&mut self, now: Micros) {
         self.late_echo_expires_at = now + VOTE_LIFETIME;
     }

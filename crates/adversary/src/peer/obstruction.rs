@@ -52,7 +52,7 @@ impl Obstruction {
     ];
 }
 
-/// What the correct replicas have sent about the set of one colluder.
+/// What the correct replicas have sent about one set.
 #[derive(Default)]
 struct Race {
     digest: Option<Digest>,
@@ -116,12 +116,14 @@ impl Obstructor {
         }
     }
 
-    /// Reacts to a `statement` of a correct replica in a raced tick.
-    fn race_votes(&mut self, context: &mut Context<'_>, statement: &TickStatement) {
-        let (tick, faulty) = (statement.tick, context.knowledge.list_faulty());
-        let Some(owner) = faulty.iter().next() else {
-            return;
-        };
+    /// Reacts to what the `statement` of a correct replica says about `owner` in a raced tick.
+    fn race_votes(
+        &mut self,
+        context: &mut Context<'_>,
+        owner: ReplicaId,
+        statement: &TickStatement,
+    ) {
+        let tick = statement.tick;
         let (race, owners) = (
             self.races.entry((tick, owner)).or_default(),
             ReplicaMask::of(owner),
@@ -213,7 +215,14 @@ impl Behaviour for Obstructor {
             (Obstruction::Ballots, Message::Statements(statements)) => {
                 for statement in statements.iter().filter(|held| held.signer == sender) {
                     if statement.tick.is_multiple_of(RACED_TICK_SPACING) {
-                        self.race_votes(context, statement);
+                        // A single liar cannot notarize its own set, but in an outage it can that of another.
+                        let owners = [
+                            context.knowledge.list_faulty(),
+                            context.knowledge.list_correct(),
+                        ];
+                        for owner in owners.iter().filter_map(|owners| owners.iter().next()) {
+                            self.race_votes(context, owner, statement);
+                        }
                     }
                 }
             }

@@ -107,7 +107,7 @@ impl Node {
             let outcome = TickOutcome {
                 tick: number,
                 included_owners: sets.iter().map(|set| set.owner).collect(),
-                is_disputed: tick.is_disputed(),
+                disputed_owners: tick.get_disputed_owners(),
                 echoer_bound: self.clock.compute_echoer_bound(compute_round_trip),
             };
             self.clock.record_outcome(now, outcome);

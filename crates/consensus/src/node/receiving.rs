@@ -20,8 +20,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use vumara_protocol::frame::MAX_LINK_BYTES;
 use vumara_protocol::{
-    AGREEMENT_QUORUM, Certificate, CheckpointVote, Claim, EquivocationProof, MAX_BALLOT,
-    REPLICA_COUNT, ReplicaId, ReplicaMask, Statement, TickStatement, Vote,
+    AGREEMENT_QUORUM, Certificate, CheckpointVote, EquivocationProof, MAX_BALLOT, REPLICA_COUNT,
+    ReplicaId, ReplicaMask, Statement, TickStatement, Vote,
 };
 
 /// What a request costs of a peer's budget, besides its response.
@@ -223,7 +223,7 @@ impl Node {
             let (peer, tick) = (&mut self.peers[sender], self.ticks.update_tick(tick));
             if statement.signer == sender && !tick.has_statement(&statement) {
                 peer.record_statement(&statement);
-                if matches!(statement.claim, Claim::Echo(_)) && tick.is_acceptance_over(now) {
+                if tick.is_late_echo(now, &statement) {
                     self.clock.late_bound.record_late_echo(now);
                 }
             }

@@ -358,14 +358,25 @@ impl Tick {
         self.sets.get_direct(self.own).map(|(_, set)| set)
     }
 
-    pub(crate) fn is_disputed(&self) -> bool {
-        !self.statements.summary.disputed_owners.is_empty()
+    /// Returns the owners about whose sets two echoes differ.
+    pub(crate) fn get_disputed_owners(&self) -> ReplicaMask {
+        self.statements.summary.disputed_owners
     }
 
-    /// Returns whether an echo that arrives at `now` is too late to notarize a set.
-    pub(crate) fn is_acceptance_over(&self, now: Micros) -> bool {
+    /// Returns whether `statement` is an echo that is too late at `now` for a set that lacks echoes.
+    pub(crate) fn is_late_echo(&self, now: Micros, statement: &TickStatement) -> bool {
+        let Claim::Echo(digests) = &statement.claim else {
+            return false;
+        };
+        let is_lacking = |owner: ReplicaId| {
+            digests[owner.index()].is_some() && !self.statements.is_accepted(owner)
+        };
         self.acceptance_deadline
             .is_some_and(|deadline| now > deadline)
+            && ReplicaMask::of(statement.signer)
+                .complement()
+                .iter()
+                .any(is_lacking)
     }
 
     /// Returns the peers that have echoed this replica's set.
@@ -374,6 +385,14 @@ impl Tick {
         let is_support =
             |claim: &Claim| matches!(claim, Claim::Echo(echo) if echo[self.own.index()] == digest);
         (self.find_signers(is_support)).difference(ReplicaMask::of(self.own))
+    }
+
+    #[cfg(test)]
+    pub(crate) fn count_statements(&self) -> [usize; 2] {
+        [
+            self.statements.iter_verified().count(),
+            self.statements.iter_authentic().count(),
+        ]
     }
 
     /// Returns the highest ballot that any of the agreements has entered.

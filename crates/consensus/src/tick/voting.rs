@@ -92,7 +92,7 @@ impl Tick {
             return Some(true);
         }
         let timeout_at = self.get_timeout(context, owner, ballot)?;
-        (context.is_due(timeout_at) || self.is_opposed_elsewhere(owner, ballot)).then_some(false)
+        (context.is_due(timeout_at) || self.is_overtaken(context, owner, ballot)).then_some(false)
     }
 
     /// Counts and sends a vote that has become durable. After ballot 1 the evidence goes with it,
@@ -167,14 +167,12 @@ impl Tick {
             || self.find_signers(is_yes).len() >= MATCH_QUORUM
     }
 
-    /// Returns whether the correct replicas can no longer decide in `ballot`: one has voted no in it, or
-    /// yes in the one before. The others may need this replica's no, and a distant one has a long timeout.
-    fn is_opposed_elsewhere(&self, owner: ReplicaId, ballot: Ballot) -> bool {
+    /// Returns whether this replica is distant, and a correct one has voted no in `ballot`. The others
+    /// have far shorter timeouts, and may need its vote for the rejection.
+    fn is_overtaken(&self, context: &Context<'_>, owner: ReplicaId, ballot: Ballot) -> bool {
         let is_no = |claim: &Claim| matches!(claim, Claim::Votes { ballot: other, no, .. } if *other == ballot && no.contains(owner));
-        let previous = self.statements.get_instance(owner).get_tally(ballot - 1);
-        previous.yes.len() >= MATCH_QUORUM
-            || (self.statements.summary.voters.len() >= MATCH_QUORUM
-                && self.find_signers(is_no).len() >= MATCH_QUORUM)
+        context.hop_bound >= 2 * context.common_bound
+            && self.find_signers(is_no).len() >= MATCH_QUORUM
     }
 
     /// Returns when to stop waiting in `ballot`. A replica that never got 5 echoes times ballot 1
