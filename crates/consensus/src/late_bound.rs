@@ -78,6 +78,10 @@ impl LateBound {
         self.bound
     }
 
+    fn compute_first_bound(&self) -> Micros {
+        self.measurements.common_bound + self.measurements.common_bound / FIRST_RISE_DIVISOR
+    }
+
     /// Records `outcome`. This replica has sent its sets through `listing_tick`.
     pub(crate) fn record_tick(&mut self, now: Micros, outcome: TickOutcome, listing_tick: u64) {
         if outcome.tick <= self.ignored_tick {
@@ -101,7 +105,7 @@ impl LateBound {
             (self.window, self.ignored_tick) = (None, listing_tick);
         } else if outcome.tick >= window.last_tick {
             let bound = window.echoer_bound.clamp(self.bound / 2, self.bound);
-            let is_needed = bound > self.measurements.common_bound;
+            let is_needed = bound > self.compute_first_bound();
             self.bound = if is_needed { bound } else { 0 };
             (self.sufficient_bound, self.has_failed_at_limit) = (self.bound, false);
             (self.window, self.returned_peers) = Default::default();
@@ -109,12 +113,8 @@ impl LateBound {
     }
 
     fn raise_bound(&mut self, now: Micros, is_rapid: bool) {
-        let Measurements {
-            common_bound,
-            farthest_bound,
-            ..
-        } = self.measurements;
-        let first_bound = common_bound + common_bound / FIRST_RISE_DIVISOR;
+        let farthest_bound = self.measurements.farthest_bound;
+        let first_bound = self.compute_first_bound();
         let rapid_limit = match is_rapid {
             true => MAX_RAPID_LATE_BOUND,
             false => MAX_RAPID_LATE_BOUND.min(first_bound),
