@@ -94,9 +94,15 @@ impl Intents {
         ([true, false].into_iter().find(is_due)).or(uses_evidence.then_some(state.is_yes_safe))
     }
 
-    /// Returns the replica's vote in its open `ballot`, once it may cast one.
-    pub fn choose_vote(&self, ballot: Ballot, is_yes_safe: bool) -> Option<bool> {
-        ([true, false].into_iter())
-            .find(|&is_yes| self.has_quorum(ballot, is_yes) && (is_yes_safe || !is_yes))
+    /// Returns the replica's vote in `ballot`, once it may cast one.
+    pub fn choose_vote(
+        &self,
+        ballot: Ballot,
+        open_ballot: Ballot,
+        is_yes_safe: bool,
+    ) -> Option<bool> {
+        let is_due = |&is_yes: &bool| self.has_quorum(ballot, is_yes) && (is_yes_safe || !is_yes);
+        // A ballot that has ended still needs every correct vote: a rejection, or a yes with evidence.
+        ([true, false].into_iter().find(is_due)).or((ballot < open_ballot).then_some(false))
     }
 }

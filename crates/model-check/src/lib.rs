@@ -2,9 +2,11 @@
 //! the bounds and the assumptions.
 //!
 //! [`InstanceModel`] assumes that a correct replica never signs two sets, two echoes, or two votes
-//! in one ballot. [`RestartModel`] checks that assumption.
+//! in one ballot. [`RestartModel`] checks that assumption. [`ProgressModel`] checks that liars who stay
+//! active cannot keep an instance undecided.
 
 mod instance;
+mod progress;
 mod restart;
 
 use std::fmt::Debug;
@@ -13,6 +15,7 @@ use std::hash::Hash;
 use stateright::{Checker, Expectation, HasDiscoveries, Model};
 
 pub use instance::{InstanceDefect, InstanceModel, Owner};
+pub use progress::{Disturbance, ProgressDefect, ProgressModel};
 pub use restart::{DiskFaults, RestartDefect, RestartModel};
 
 /// What a check found.

@@ -4,12 +4,14 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{Parser, Subcommand};
-use vumara_model_check::{InstanceModel, RestartModel, check_model};
+use vumara_model_check::{InstanceModel, ProgressModel, RestartModel, check_model};
 
 #[derive(Subcommand)]
 enum Check {
     /// The agreement on one set, among 5 correct and 2 Byzantine replicas
     Instance(InstanceModel),
+    /// The ballots of one coordinator, while 2 Byzantine replicas stay active
+    Progress(ProgressModel),
     /// What one replica signs across restarts and disk faults
     Restart(RestartModel),
 }
@@ -28,6 +30,7 @@ fn main() -> ExitCode {
     let started_at = Instant::now();
     let result = match arguments.check {
         Check::Instance(model) => check_model(model, arguments.thread_count.into()),
+        Check::Progress(model) => check_model(model, arguments.thread_count.into()),
         Check::Restart(model) => check_model(model, arguments.thread_count.into()),
     };
     let (state_count, elapsed) = (result.state_count, started_at.elapsed());

@@ -5,8 +5,8 @@ use std::hash::Hash;
 
 use stateright::{Checker, HasDiscoveries, Model};
 use vumara_model_check::{
-    CheckResult, DiskFaults, InstanceDefect, InstanceModel, Owner, RestartDefect, RestartModel,
-    check_model,
+    CheckResult, DiskFaults, Disturbance, InstanceDefect, InstanceModel, Owner, ProgressDefect,
+    ProgressModel, RestartDefect, RestartModel, check_model,
 };
 
 const THREAD_COUNT: usize = 2;
@@ -81,6 +81,44 @@ fn each_defect_of_agreement_is_found() {
             },
             expected,
         );
+    }
+}
+
+const TIMELY_COORDINATOR: ProgressModel = ProgressModel {
+    ballot_count: 2,
+    disturbance: Disturbance::None,
+    restart_count: 0,
+    defect: None,
+};
+const FAULTY_COORDINATOR: ProgressModel = ProgressModel {
+    ballot_count: 1,
+    disturbance: Disturbance::FaultyCoordinator,
+    restart_count: 1,
+    defect: None,
+};
+
+#[test]
+fn active_liars_can_neither_block_a_ballot_nor_pass_a_timely_coordinator() {
+    for model in [TIMELY_COORDINATOR, FAULTY_COORDINATOR] {
+        assert_passed(check_model(model, THREAD_COUNT));
+    }
+}
+
+#[test]
+fn each_defect_of_coordination_is_found() {
+    use ProgressDefect::*;
+    const COMPLETION: &str = "the correct replicas alone end the ballots";
+    for (defect, model, expected) in [
+        (
+            EndsWithAnyVotes,
+            TIMELY_COORDINATOR,
+            "nobody leaves the ballots of a timely coordinator",
+        ),
+        (SingleIntent, FAULTY_COORDINATOR, COMPLETION),
+        (IgnoresRestart, FAULTY_COORDINATOR, COMPLETION),
+    ] {
+        let defect = Some(defect);
+        assert_violated(ProgressModel { defect, ..model }, expected);
     }
 }
 

@@ -82,11 +82,8 @@ impl Tick {
     ) -> Option<bool> {
         let is_safe = self.is_yes_safe(owner, ballot);
         if ballot >= FIRST_COORDINATED_BALLOT {
-            // A ballot that has ended still needs every correct vote: a rejection, or a yes with evidence.
-            return match ballot < self.find_open_ballot(owner) {
-                true => Some(is_safe),
-                false => (self.progress[owner.index()].intents).choose_vote(ballot, is_safe),
-            };
+            let intents = &self.progress[owner.index()].intents;
+            return intents.choose_vote(ballot, self.find_open_ballot(owner), is_safe);
         }
         if is_safe && (ballot > 1 || self.is_notarization_timely(owner)) {
             return Some(true);

@@ -8,12 +8,12 @@ use vumara_protocol::{Ballot, Claim, Digest, REPLICA_COUNT, ReplicaId, ReplicaMa
 use super::{CORRECT_COUNT, Echo, InstanceDefect, InstanceModel, Owner, State};
 
 const CORRECT: ReplicaMask = ReplicaMask((1 << CORRECT_COUNT) - 1);
-pub(super) const FAULTY: ReplicaMask = ReplicaMask(ReplicaMask::ALL.0 & !CORRECT.0);
+pub(crate) const FAULTY: ReplicaMask = ReplicaMask(ReplicaMask::ALL.0 & !CORRECT.0);
 pub(super) const SET_ECHOES: [Echo; 2] = [Echo::FirstSet, Echo::SecondSet];
 
 /// Returns the `count` correct replicas that stand for the voters of one value. Yes voters are
 /// counted from the first and no voters from the last, so they overlap only above 5 votes.
-pub(super) fn select_voters(count: usize, is_yes: bool) -> ReplicaMask {
+pub(crate) fn select_voters(count: usize, is_yes: bool) -> ReplicaMask {
     let count = count.min(CORRECT_COUNT);
     let shift = if is_yes { 0 } else { CORRECT_COUNT - count };
     ReplicaMask(((1 << count) - 1) << shift)
@@ -23,12 +23,12 @@ pub(super) fn get_digest(echo: Echo) -> Option<Digest> {
     (echo != Echo::Absent).then_some(Digest([echo as u8; 32]))
 }
 
-pub(super) fn record_echoes(instance: &mut Instance, signers: ReplicaMask, echo: Echo) {
+pub(crate) fn record_echoes(instance: &mut Instance, signers: ReplicaMask, echo: Echo) {
     let claim = Claim::Echo([get_digest(echo); REPLICA_COUNT]);
     (signers.iter()).for_each(|signer| instance.record_claim(signer, &claim));
 }
 
-pub(super) fn record_votes(
+pub(crate) fn record_votes(
     instance: &mut Instance,
     signers: ReplicaMask,
     ballot: Ballot,

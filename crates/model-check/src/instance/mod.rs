@@ -4,14 +4,14 @@
 //! More claims never forbid a vote, so a correct replica may do whatever all claims together allow.
 //! Votes in different ballots then do not depend on who cast them, and a state only counts them.
 
-mod claims;
+pub(crate) mod claims;
 mod completion;
 
 use stateright::{Model, Property};
 use vumara_consensus::agreement::{Decision, proposes_inclusion};
 use vumara_protocol::{Ballot, MAX_FAULTY_COUNT, REPLICA_COUNT};
 
-const CORRECT_COUNT: usize = REPLICA_COUNT - MAX_FAULTY_COUNT;
+pub(crate) const CORRECT_COUNT: usize = REPLICA_COUNT - MAX_FAULTY_COUNT;
 const MAX_BALLOT_COUNT: u8 = 8;
 
 /// Who owns the set.
