@@ -43,7 +43,7 @@ KINDS = {
     "equivocate": [],
     "late_proposal": ["maximum", "tolerated", "withheld"],
     "partial_proposal": [],
-    "adaptive": [],
+    "adaptive": ["ballots", "exclusions", "abstentions", "rotation", "distance", "returns"],
     "false_input_sets": ["stall", "forge", "omit", "replay", "pad"],
     "flood": ["far_future", "requests", "oversized", "invalid_signatures", "malformed"],
     "duplicate_identity": [],

@@ -13,6 +13,7 @@ from schedule import BYZANTINE_KINDS, DISK_DAMAGE_KINDS, REPLICAS, STOPPING_KIND
 VARIANTS: dict[str, list[str | None]] = {
     "late_proposal": [None, "maximum", "tolerated", "withheld"],
     "false_input_sets": [None, "forge", "omit", "replay", "pad", "stall"],
+    "adaptive": [None, "ballots", "exclusions", "abstentions", "rotation", "distance", "returns"],
     "wrong_replies": ["contents", "invalid_signatures", "unshared_roots"],
     "lying_state_transfer": [None, "throttled", "altered", "stale", "oversized"],
     "flood": ["far_future", "requests", "oversized", "invalid_signatures", "malformed"],
@@ -109,6 +110,10 @@ class ScheduleDrawer:
             case "partition":
                 is_one_way = self.random.random() < 0.5
                 return self.add_fault(kind, pair, at_s, duration_s, one_way=is_one_way)
+            case "adaptive":
+                # Most of its variants need a correct replica that is slower than the others.
+                slow_replica = self.random.choice([it for it in REPLICAS if it not in pair])
+                self.add_fault("slow_disk", [slow_replica], at_s, duration_s, sync_ms=20)
             case "implementation_bug":
                 pair = self.random.choice(SHARED_IMPLEMENTATIONS)
             case "lying_state_transfer":
