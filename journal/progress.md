@@ -37,6 +37,9 @@ A silent coordinator after such a time costs a wait of about its length.
 Some attempt with a long timeout must be one that liars cannot cut short, and an outage can end during it. So a limit trades the wait after an outage
 against the slowest replica that is served quickly. At 112 ms, both meet the deadline up to a round trip of about 200 ms.
 
+The rule ignores 1 or 2 late owners, so liars could still censor a device that reaches only 3 replicas. Waiting for those owners would let liars raise
+the bound at will. Instead the other replicas adopt an input with 3 listings from the excluded sets, which needs no new message.
+
 Wrong guesses, each shown by an existing test or a new seed:
 
 - **Every return resets the bound.** A reader pointed out that liars then cause 5 rises in a row. It now needs a failure at the limit.

@@ -79,6 +79,7 @@ impl Listings {
     pub(super) fn clear(&mut self) {
         let bucket_count = (3 * self.listings.len()).next_power_of_two();
         self.listings.clear();
+        self.matches.clear();
         self.payloads.clear();
         self.buckets.clear();
         self.buckets
@@ -94,6 +95,18 @@ impl Listings {
         unmatched
             .map(|listing| InputHeader::from_words(listing.header))
             .collect()
+    }
+
+    /// Returns the owners that have listed `input`.
+    pub(super) fn find_owners(&self, input: InputRecord<'_>) -> ReplicaMask {
+        let (hash, mask) = (self.hash_input(input), self.buckets.len() - 1);
+        let buckets = (hash as usize..).map(|position| self.buckets[position & mask]);
+        let mut indexes =
+            buckets.map_while(|bucket| Some((bucket.hash, bucket.number.checked_sub(1)?)));
+        let entry = indexes.find(|(other, index)| *other == hash && self.is_equal(*index, input));
+        entry.map_or_else(ReplicaMask::default, |(_, index)| {
+            self.listings[index as usize].owners
+        })
     }
 
     /// Returns the inputs that got their third listing since the last call: the newest per slot, in

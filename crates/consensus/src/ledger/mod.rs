@@ -5,6 +5,9 @@
 //! therefore continue from any period's last batch, and an input that 5 correct replicas list still
 //! has 3 listings on one side of that end.
 //!
+//! Liars can keep up to 2 late owners out of every tick. So a replica also lists an input that it has
+//! not received, once 3 owners have listed it in included or excluded sets.
+//!
 //! An epoch's first batch needs 5 sets, unless 2,048 ticks have passed without one. An epoch that
 //! began under version 1 always needs them (see `first_batch_budget`), and a late replica skips the
 //! ticks that 3 peers have applied.
@@ -26,7 +29,8 @@ use std::sync::Arc;
 use vumara_protocol::input_codec::{EncodedInputs, InputEncoder};
 use vumara_protocol::{
     AGREEMENT_QUORUM, Batch, BatchHeader, BatchId, BatchVersion, Cluster, InputHeader, InputKind,
-    InputRef, MATCH_QUORUM, OwnerClocks, OwnerStatements, ReplicaId, ReplicaMask, Statement,
+    InputList, InputRef, MATCH_QUORUM, OwnerClocks, OwnerStatements, ReplicaId, ReplicaMask,
+    Statement,
 };
 
 /// Returns whether `tick` is the last of its period.
@@ -60,6 +64,8 @@ pub(crate) struct Ledger {
     /// Like the listings, they are forgotten at the end of each period.
     clocks: OwnerClocks,
     listings: Listings,
+    /// Those of the excluded sets that came from their owners. No batch depends on them.
+    excluded_listings: Listings,
     /// See [`crate::StartState::has_version_1_genesis`].
     has_version_1_genesis: bool,
 }
@@ -74,6 +80,7 @@ impl Ledger {
             clocks: OwnerClocks::default(),
             has_version_1_genesis,
             listings: Listings::new(seed),
+            excluded_listings: Listings::new(seed),
         };
         ledger.skip_to(tip);
         ledger
@@ -85,6 +92,7 @@ impl Ledger {
         (self.tip, self.time_ms) = (tip, tip.time_ms);
         self.clocks = OwnerClocks::default();
         self.listings.clear();
+        self.excluded_listings.clear();
     }
 
     /// Continues after `tick`, which precedes the epoch's first batch.
@@ -181,8 +189,28 @@ impl Ledger {
             applied.unmatched_inputs =
                 own.map_or_else(Vec::new, |own| self.listings.list_unmatched(own));
             self.listings.clear();
+            self.excluded_listings.clear();
         }
         applied
+    }
+
+    /// Counts `set`, which the last applied tick excluded, and returns its inputs that `own` should
+    /// list too. Three owners have listed them, so a correct one has authenticated them.
+    pub(crate) fn add_excluded_set(&mut self, own: ReplicaId, set: &InputSet) -> InputList {
+        let inputs = set.inputs.unpack(MAX_SET_INPUTS).unwrap_or_default();
+        let (mut unmatched, mut adopted) = (InputList::default(), InputList::default());
+        for input in inputs.iter_records() {
+            let counted_owners = self.listings.find_owners(input);
+            if counted_owners.len() < MATCH_QUORUM && !counted_owners.contains(own) {
+                unmatched.push_record(input);
+                let owners = counted_owners.union(self.excluded_listings.find_owners(input));
+                if owners.union(ReplicaMask::of(set.owner)).len() >= MATCH_QUORUM {
+                    adopted.push_record(input);
+                }
+            }
+        }
+        self.excluded_listings.add_inputs(set.owner, &unmatched);
+        adopted
     }
 
     /// A program rejects a set of a later version than its own. So it can have applied neither a tick

@@ -95,6 +95,15 @@ impl Node {
         for owner in applied.counted_owners.complement().iter() {
             self.peers[owner].excluded_set_count += 1;
         }
+        // With fewer sets the hop bound rises, and their owners list their inputs again.
+        if applied.counted_owners.len() >= AGREEMENT_QUORUM && !is_period_end(number) {
+            let owners = (applied.counted_owners.union(ReplicaMask::of(own))).complement();
+            let excluded = owners.iter().filter_map(|owner| tick.get_direct_set(owner));
+            for set in excluded.filter(|set| !self.lister.set_sizes.is_padded(set)) {
+                let inputs = self.ledger.add_excluded_set(own, set);
+                self.lister.pool.add_inputs(&inputs, number);
+            }
+        }
         let own_set = tick.get_own_set().cloned();
         if own_set.is_some() && sets.iter().all(|set| set.owner != own) {
             self.clock.record_exclusion(number);

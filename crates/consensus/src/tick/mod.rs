@@ -355,7 +355,12 @@ impl Tick {
 
     /// Returns this replica's set, unless an earlier process sent it.
     pub(crate) fn get_own_set(&self) -> Option<&Arc<InputSet>> {
-        self.sets.get_direct(self.own).map(|(_, set)| set)
+        self.get_direct_set(self.own)
+    }
+
+    /// Returns the first set that came on the link of `owner`, unless it was padded at the echo.
+    pub(crate) fn get_direct_set(&self, owner: ReplicaId) -> Option<&Arc<InputSet>> {
+        self.sets.get_direct(owner).map(|(_, set)| set)
     }
 
     /// Returns the owners about whose sets two echoes differ.

@@ -131,7 +131,9 @@ impl Tick {
                 equal.map(|(signer, _)| signer).collect()
             };
             let mut digests = echoes.clone().map(|(_, digest)| digest);
+            // No other digest can be notarized then, and a correct peer's copy must not count as false.
             let candidate = (self.find_missing_set(owner))
+                .or(self.progress[owner.index()].requested_digest)
                 .or_else(|| digests.find(|digest| find_echoers(*digest).len() >= MATCH_QUORUM));
             let is_needed = |digest: &Digest| self.sets.find_set(owner, *digest).is_none();
             if let Some(digest) = candidate.filter(is_needed)

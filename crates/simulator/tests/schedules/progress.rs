@@ -2,8 +2,9 @@
 
 use crate::support::*;
 use vumara_adversary::peer::{Obstruction, PeerFault};
-use vumara_protocol::{Ballot, Claim, ReplicaId};
-use vumara_simulator::{Config, Fault, FaultId, Healing, MILLISECOND, Topology};
+use vumara_consensus::message::Message;
+use vumara_protocol::{Ballot, Claim, ReplicaId, TickStatement};
+use vumara_simulator::{Config, Delivery, Fault, FaultId, Healing, MILLISECOND, Topology};
 
 /// E is alone at a distant site, and the others are 0.2 ms apart.
 fn create_distant_config(round_trip_ms: u64) -> Config {
@@ -122,8 +123,8 @@ fn inputs_are_ordered_beside_a_replica_that_needs_more_than_the_rapid_rise() {
 fn liars_cannot_exclude_correct_sets_beside_late_echoes() {
     let mut cluster = Cluster::start_scripted(create_distant_config(0));
     cluster.set_filter(&[], |from, _, message| match get_statements(message) {
-        [_, ..] if from == E => vumara_simulator::Delivery::Delay(100 * MILLISECOND),
-        _ => vumara_simulator::Delivery::Deliver,
+        [_, ..] if from == E => Delivery::Delay(100 * MILLISECOND),
+        _ => Delivery::Deliver,
     });
     begin_obstruction(&mut cluster, &[X, Y], Obstruction::Exclusions);
     cluster.run_for_ms(5_000);
@@ -162,38 +163,37 @@ fn hop_bound_that_liars_raised_in_an_outage_ends_with_it() {
     cluster.finish_recovery_within(400);
 }
 
-/// The liars help 2 of the 4 near owners and the distant one, so every window has 5 common owners.
-/// The client reaches A, and the others cannot tell A from a liar.
+/// The liars exclude only 1 or 2 owners, so the hop bound does not rise. A client reaches A, B and C.
 #[test]
-#[should_panic(expected = "check: Deadline")]
-fn device_that_reaches_3_replicas_is_served_beside_a_distant_replica() {
-    use vumara_consensus::message::Message;
-    use vumara_protocol::{ReplicaMask, TickStatement};
-    let mut cluster = Cluster::start_scripted(create_distant_config(150));
-    cluster.isolate_client();
-    let identities = [X, Y].map(|liar| cluster.simulation.get_faulty_identity(liar));
-    cluster.set_filter(&[], move |from, _, message| {
-        let Some((identity, [held])) =
-            (identities.iter().find(|it| it.replica == from)).zip(Some(get_statements(message)))
-        else {
-            return vumara_simulator::Delivery::Deliver;
-        };
-        let denied = ReplicaMask::of(A);
-        let claim = match held.claim.clone() {
-            Claim::Echo(mut digests) => {
-                digests[A.index()] = None;
-                Claim::Echo(digests)
-            }
-            Claim::Votes { ballot: 1, yes, no } => Claim::Votes {
-                ballot: 1,
-                yes: yes.difference(denied),
-                no: no.union(denied),
-            },
-            claim => claim,
-        };
-        let statement = TickStatement::sign(identity, held.tick, claim);
-        replace_with(Message::Statements(vec![statement.into()]))
-    });
-    cluster.run_for_ms(2_000);
-    cluster.finish();
+fn device_that_reaches_3_replicas_is_served_while_liars_exclude_their_sets() {
+    for denied in [to_mask(&[A]), to_mask(&[A, B])] {
+        let mut cluster = Cluster::start_scripted(create_distant_config(60));
+        cluster.isolate_client();
+        let identities = [X, Y].map(|liar| cluster.simulation.get_faulty_identity(liar));
+        cluster.set_filter(&[], move |from, _, message| {
+            let identity = identities.iter().find(|it| it.replica == from);
+            let (Some(identity), [held]) = (identity, get_statements(message)) else {
+                return Delivery::Deliver;
+            };
+            let claim = match held.claim.clone() {
+                Claim::Echo(mut digests) => {
+                    denied
+                        .iter()
+                        .for_each(|owner| digests[owner.index()] = None);
+                    Claim::Echo(digests)
+                }
+                Claim::Votes { ballot: 1, yes, no } => Claim::Votes {
+                    ballot: 1,
+                    yes: yes.difference(denied),
+                    no: no.union(denied),
+                },
+                claim => claim,
+            };
+            let statement = TickStatement::sign(identity, held.tick, claim);
+            replace_with(Message::Statements(vec![statement.into()]))
+        });
+        cluster.run_for_ms(2_000);
+        assert!(cluster.get_status(C).peers[A.index()].excluded_set_count > 100);
+        cluster.finish_within(300);
+    }
 }
