@@ -138,9 +138,9 @@ groups:
           summary: "{{ $labels.instance }} started without its vote history in the last 15 minutes."
       - alert: VumaraCheckpointsStalled
         expr: >-
-          count by (cluster, instance) (changes(vumara_stable_height{job="vumara"}[5m]) == 0)
+          count by (cluster, instance) (changes(vumara_stable_height{job="vumara"}[2m]) == 0)
           and count by (cluster, instance) (vumara_ready{job="vumara"} == 1)
-        for: 2m
+        for: 30s
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has no new stable checkpoint, so its log cannot be pruned."

@@ -14,6 +14,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [input-voting](input-voting.md) †: how replicas know that an input came from its device.
 - [tick-pace](tick-pace.md): why the tick interval follows the load, and what a tick costs.
 - [disk-writes](disk-writes.md): how the log and the archive shrank.
+- [resource-bounds](resource-bounds.md): what peers can make a replica store, hold and transfer, and the bound of each.
 - [signatures](signatures.md) †: the cost of signing and verifying, and the choice of scheme.
 - [peer-transport](peer-transport.md): why peer links use QUIC.
 - [unlanded-ordering-fixes](unlanded-ordering-fixes.md): which fixes were taken from a refused submission.

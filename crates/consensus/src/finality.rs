@@ -1,14 +1,17 @@
 //! Collects the votes that prove a batch final: the last of a period, or an interim one.
 //!
 //! A replica casts one only when its disk holds everything that leads to that batch. With 5 of them,
-//! 3 correct replicas can serve it, so nobody needs the ticks before it again.
+//! 3 correct replicas can serve it, so nobody needs the ticks before it again. With 3 live ones,
+//! a correct replica has formed it, so one that is behind can fetch it instead of those ticks.
 
+use crate::Micros;
 use crate::ledger::is_period_end;
-use crate::live_votes::{VoteId, compute_vote_id};
+use crate::live_votes::{LiveVotes, VoteId, compute_vote_id};
 use crate::timing::{FINALITY_TICKS, FIRST_TICK};
 use std::collections::VecDeque;
 use vumara_protocol::{
-    AGREEMENT_QUORUM, Certificate, REPLICA_COUNT, ReplicaId, ReplicaMask, Statement, Vote,
+    AGREEMENT_QUORUM, BatchId, Certificate, MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask,
+    Statement, Vote,
 };
 
 /// Correct replicas are at most two windows, or 4 periods, apart while they vote.
@@ -49,6 +52,26 @@ impl FinalityVotes {
             votes.pop_front();
         }
         votes.push_back(vote);
+    }
+
+    /// Returns the highest batch above `applied_tick` for which 3 of `live_votes` vote.
+    pub(crate) fn find_voted_batch(
+        &self,
+        now: Micros,
+        applied_tick: u64,
+        live_votes: &LiveVotes<Vec<VoteId>>,
+    ) -> Option<BatchId> {
+        let has_quorum = |statement: &Statement| {
+            let id = compute_vote_id(statement);
+            live_votes.find_signers(now, |ids| ids.contains(&id)).len() >= MATCH_QUORUM
+        };
+        let batches = (self.votes.iter().flatten()).filter_map(|vote| match vote.statement {
+            Statement::Finalize(batch) if batch.tick > applied_tick => {
+                has_quorum(&vote.statement).then_some(batch)
+            }
+            _ => None,
+        });
+        batches.max()
     }
 
     /// Returns the lowest certificate above `certified_tick`. `find_voters` returns the replicas

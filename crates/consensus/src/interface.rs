@@ -111,11 +111,13 @@ pub enum Action {
     /// Pass a command to execution, ahead of the queued [`ExecutionCommand`]s. It may be dropped.
     Relay(RelayCommand),
     /// Write and sync a snapshot that came from peers, replacing one of the same height, then
-    /// report [`ExecutionEvent::SnapshotSynced`].
+    /// report [`ExecutionEvent::SnapshotSynced`]. The replica signs no period until then, so it is urgent.
     SaveSnapshot(Arc<SnapshotImage>),
     /// The snapshot after this batch is stable. Log records of lower ticks, and snapshots of
     /// lower heights, may be deleted.
     Prune(BatchId),
+    /// Delete the snapshot of this height, before saving any that a later action leads to.
+    DeleteSnapshot(u64),
 }
 
 /// A command from ordering to execution. At most 64 `Execute` commands are outstanding.

@@ -48,7 +48,7 @@ pub enum Message {
         /// The notarized digest.
         digest: Digest,
     },
-    /// Asks for what the sender lacks of some overdue ticks.
+    /// Asks for what the sender lacks to decide some overdue ticks.
     Repair(Vec<RepairRequest>),
     /// The sender has synced everything up to the last batch of a period.
     Finalize(Vote),
@@ -86,6 +86,19 @@ pub enum Message {
     UpgradeVote(Box<UpgradeVote>),
     /// The sender is about to start another release.
     UpgradeCertificate(Box<UpgradeCertificate>),
+    /// Asks for the notarized sets that some overdue ticks lack, the most urgent first.
+    SetRepair(Vec<SetId>),
+}
+
+/// Names a notarized set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SetId {
+    /// The set's tick.
+    pub tick: u64,
+    /// The set's owner.
+    pub owner: ReplicaId,
+    /// The notarized digest.
+    pub digest: Digest,
 }
 
 impl Message {
@@ -427,6 +440,7 @@ pub enum Request {
 }
 
 /// The response to the [`Request`] of the same name. Empty contents mean that the sender lacks the data.
+/// If it lacks the snapshot, it answers a request for a chunk with an empty manifest.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Response {
     /// Certificates, in any order.

@@ -1,5 +1,6 @@
 //! The actions of one poll, and the effects that wait for the log to be durable.
 
+use crate::log_size::LogSize;
 use crate::message::Message;
 use crate::{Action, ExecutionCommand, LogRecord, Micros};
 use std::collections::VecDeque;
@@ -32,6 +33,7 @@ pub(crate) struct Outbox {
     /// The sequence number of the next `Persist`.
     sequence: u64,
     persisted_sequence: u64,
+    pub(crate) log_size: LogSize,
 }
 
 impl Outbox {
@@ -44,6 +46,7 @@ impl Outbox {
             optional: None,
             sequence: 1,
             persisted_sequence: 0,
+            log_size: LogSize::default(),
         }
     }
 
@@ -62,6 +65,7 @@ impl Outbox {
     }
 
     pub(crate) fn append_record(&mut self, tick: u64, record: LogRecord) {
+        self.log_size.add_record(tick, &record);
         self.actions.push(Action::Append { tick, record });
     }
 

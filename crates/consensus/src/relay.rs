@@ -2,7 +2,7 @@
 //!
 //! Execution decides what to ask for and what to believe. This module only limits the rates.
 
-use crate::message::{Message, RelayMessage};
+use crate::message::{InputResult, Message, RelayMessage};
 use crate::outbox::Outbox;
 use crate::timing::SILENCE_TIMEOUT;
 use crate::token_bucket::TokenBucket;
@@ -75,6 +75,30 @@ impl RelayBudgets {
         if self.receiving[sender.index()].try_spend_tokens(now, command.measure_bytes() as u64) {
             outbox.push_action(Action::Relay(command));
         }
+    }
+}
+
+/// Limits the stored results that execution copies for one peer, to 4 times what can be sent. A
+/// header of a few bytes can ask for 20 KB.
+#[derive(Debug)]
+pub struct ResultBudget(TokenBucket);
+
+impl Default for ResultBudget {
+    fn default() -> Self {
+        Self(TokenBucket::new(4 * SENT_BYTES_PER_S, SILENCE_TIMEOUT))
+    }
+}
+
+impl ResultBudget {
+    /// Calls `copy_result` and charges its result, unless the budget is spent.
+    pub fn charge_result(
+        &mut self,
+        now: Micros,
+        copy_result: impl FnOnce() -> InputResult,
+    ) -> Option<InputResult> {
+        let result = self.0.has_tokens(now).then(copy_result)?;
+        self.0.spend_tokens(now, measure_bytes(&result));
+        Some(result)
     }
 }
 

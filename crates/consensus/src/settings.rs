@@ -22,8 +22,8 @@ pub struct Settings {
     pub idle_tick_interval_us: Micros,
     /// The hop bound on links without delay. It should exceed the scheduling delays of correct replicas.
     pub min_hop_bound_us: Micros,
-    /// A checkpoint follows the first period that ends in each such interval of batch time. It must
-    /// be equal on all replicas.
+    /// A checkpoint follows the first period that ends in each such interval of batch time, and
+    /// comes after 4,096 ticks at the latest. It must be equal on all replicas.
     pub checkpoint_interval_ms: u64,
     /// The rate at which each peer may fetch batches and snapshot chunks.
     pub serving_bytes_per_s: u64,
@@ -31,6 +31,9 @@ pub struct Settings {
     /// cost of ordering, but such a report waits 2.5 ticks' latencies instead of 1 if one of the 3 fails.
     /// So it is off up to 3 times the national load. See `journal/ordering-cost.md`.
     pub report_sharing_device_count: u64,
+    /// Replaces [`Limits::max_log_bytes`], so that a simulation reaches it. No file can set it.
+    #[serde(skip)]
+    pub max_log_bytes: Option<usize>,
 }
 
 impl Default for Settings {
@@ -43,6 +46,7 @@ impl Default for Settings {
             checkpoint_interval_ms: 8_000,
             serving_bytes_per_s: 32 << 20,
             report_sharing_device_count: 200_000,
+            max_log_bytes: None,
         }
     }
 }
@@ -107,6 +111,9 @@ pub struct Limits {
     /// A replica that holds this many bytes of batches stops ordering at the next checkpoint, until
     /// it can prune.
     pub max_retained_bytes: usize,
+    /// The same for the log's records. Two padded sets in each tick between two checkpoints take three
+    /// quarters of it, which leaves over 1,000 ticks for the later one to become stable.
+    pub max_log_bytes: usize,
 }
 
 impl Limits {
@@ -119,12 +126,14 @@ impl Limits {
         let max_set_inputs = (device_count / 32).clamp(4_096, MAX_SET_INPUTS);
         let max_set_payload_bytes = max_set_inputs * 16;
         let max_set_bytes = 2 * (max_set_inputs * MAX_HEADER_BYTES + max_set_payload_bytes);
+        let max_retained_bytes = (device_count * 1_024).max(128 << 20);
         Self {
             max_set_inputs,
             max_set_payload_bytes,
             max_set_bytes,
             max_message_bytes: REPLICA_COUNT * max_set_bytes + (1 << 20),
-            max_retained_bytes: (device_count * 1_024).max(128 << 20),
+            max_retained_bytes,
+            max_log_bytes: 3 * max_retained_bytes,
         }
     }
 }

@@ -4,15 +4,29 @@ use crate::CheckpointJob;
 use std::sync::Arc;
 use vumara_protocol::SnapshotImage;
 
-/// One round of the snapshot thread: delete, then save the job's image, then the fetched one.
+/// One round of the snapshot thread: delete, then save the fetched image or the job's.
 #[derive(Debug)]
 pub struct SnapshotRound {
     /// Snapshots below this height may be deleted.
     pub stable_height: Option<u64>,
+    /// So may these.
+    pub dropped_heights: Vec<u64>,
     /// A checkpoint of this replica.
     pub checkpoint_job: Option<CheckpointJob>,
     /// A certified snapshot from peers.
     pub fetched_image: Option<Arc<SnapshotImage>>,
+}
+
+impl SnapshotRound {
+    /// Returns whether the snapshot at `height` is to be deleted.
+    pub fn is_obsolete(&self, height: u64) -> bool {
+        Some(height) < self.stable_height || self.dropped_heights.contains(&height)
+    }
+
+    /// Returns the image to save, which for a job takes time in proportion to the state.
+    pub fn into_image(self) -> Option<Arc<SnapshotImage>> {
+        (self.fetched_image).or_else(|| self.checkpoint_job?.run().map(Arc::new))
+    }
 }
 
 /// Newer work replaces older work of its kind, so a slow disk cannot accumulate copies of the state.
@@ -23,6 +37,8 @@ pub struct SnapshotRound {
 pub struct SnapshotWork {
     /// See [`SnapshotRound::stable_height`].
     pub stable_height: Option<u64>,
+    /// See [`SnapshotRound::dropped_heights`].
+    pub dropped_heights: Vec<u64>,
     /// See [`SnapshotRound::fetched_image`].
     pub fetched_image: Option<Arc<SnapshotImage>>,
     preferred_job: Option<CheckpointJob>,
@@ -41,16 +57,28 @@ impl SnapshotWork {
 
     /// Returns whether there is nothing to do.
     pub fn is_empty(&self) -> bool {
-        self.stable_height.is_none() && self.fetched_image.is_none() && self.newest_job.is_none()
+        self.stable_height.is_none()
+            && self.dropped_heights.is_empty()
+            && self.fetched_image.is_none()
+            && self.newest_job.is_none()
     }
 
     /// Removes the work of the next round.
     pub fn take_round(&mut self) -> SnapshotRound {
-        // No job may remain that could overwrite the fetched snapshot of its height.
-        let preferred_job = (self.preferred_job.take()).filter(|_| self.fetched_image.is_none());
+        let checkpoint_job = match &self.fetched_image {
+            // The replica signs no period until that is saved, and no job may overwrite it.
+            Some(image) => {
+                self.preferred_job = None;
+                (self.newest_job)
+                    .take_if(|job| job.batch().height <= image.checkpoint.batch.height);
+                None
+            }
+            None => (self.preferred_job.take()).or_else(|| self.newest_job.take()),
+        };
         SnapshotRound {
             stable_height: self.stable_height.take(),
-            checkpoint_job: preferred_job.or_else(|| self.newest_job.take()),
+            dropped_heights: std::mem::take(&mut self.dropped_heights),
+            checkpoint_job,
             fetched_image: self.fetched_image.take(),
         }
     }

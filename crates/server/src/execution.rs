@@ -12,7 +12,7 @@ use anyhow::Result;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use vumara_change::KeySchedule;
 use vumara_consensus::{ExecutionCommand, ExecutionEvent, RelayCommand};
-use vumara_execution::{Arrival, BatchJob, CheckpointJob, Executor, SnapshotRound, SnapshotWork};
+use vumara_execution::{Arrival, BatchJob, Executor, SnapshotRound, SnapshotWork};
 use vumara_protocol::Batch;
 use vumara_storage::SnapshotStore;
 
@@ -225,20 +225,34 @@ impl ExecutionThread {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct SnapshotQueue {
+    store: SnapshotStore,
     work: Mutex<SnapshotWork>,
     is_updated: Condvar,
 }
 
 impl SnapshotQueue {
+    pub fn new(store: SnapshotStore) -> Self {
+        Self {
+            store,
+            work: Mutex::default(),
+            is_updated: Condvar::new(),
+        }
+    }
+
     pub fn update_work(&self, update: impl FnOnce(&mut SnapshotWork)) {
-        update(&mut self.work.lock());
+        let mut work = self.work.lock();
+        update(&mut work);
+        // This also hastens the snapshot that is being written.
+        if work.fetched_image.is_some() {
+            self.store.suspend_pacing(true);
+        }
         self.is_updated.notify_one();
     }
 
     fn take_work(&self) -> SnapshotRound {
         let mut work = self.work.lock();
+        self.store.suspend_pacing(work.fetched_image.is_some());
         if work.is_empty() {
             self.is_updated.wait_for(&mut work, SHUTDOWN_CHECK_INTERVAL);
         }
@@ -248,7 +262,6 @@ impl SnapshotQueue {
     /// Runs the snapshot thread.
     pub fn run(
         &self,
-        store: &SnapshotStore,
         events: &EventSender,
         metrics: &Metrics,
         status: &StatusBoard,
@@ -256,19 +269,13 @@ impl SnapshotQueue {
     ) -> Result<()> {
         while !shutdown.is_requested() {
             status.record_iteration(MonitoredThread::Snapshot);
-            let SnapshotRound {
-                fetched_image,
-                checkpoint_job,
-                stable_height,
-            } = self.take_work();
-            if let Some(stable_height) = stable_height {
-                store.delete_snapshots(|height| height < stable_height)?;
+            let round = self.take_work();
+            if round.stable_height.is_some() || !round.dropped_heights.is_empty() {
+                (self.store).delete_snapshots(|height| round.is_obsolete(height))?;
             }
             let start = Instant::now();
-            let exported_image = checkpoint_job.and_then(CheckpointJob::run).map(Arc::new);
-            // At equal heights the certified snapshot from peers must be the one that remains.
-            for image in exported_image.into_iter().chain(fetched_image) {
-                save_snapshot(store, &image)?;
+            if let Some(image) = round.into_image() {
+                save_snapshot(&self.store, &image)?;
                 metrics
                     .snapshot_seconds
                     .observe(start.elapsed().as_secs_f64());

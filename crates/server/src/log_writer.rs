@@ -27,6 +27,8 @@ pub(crate) struct LogQueue {
     sender: Sender<Vec<LogCommand>>,
     requested_sequence: u64,
     persisted_sequence: Arc<AtomicU64>,
+    max_log_bytes: usize,
+    metrics: Arc<Metrics>,
 }
 
 impl LogQueue {
@@ -44,6 +46,11 @@ impl LogQueue {
 
     pub fn get_persisted_sequence(&self) -> u64 {
         self.persisted_sequence.load(Ordering::Acquire)
+    }
+
+    /// Returns whether the stored records exceed [`vumara_consensus::Limits::max_log_bytes`].
+    pub fn is_full(&self) -> bool {
+        self.metrics.log_bytes.get() as usize > self.max_log_bytes
     }
 
     pub fn get_progress(&self) -> Progress {
@@ -64,6 +71,7 @@ pub(crate) struct LogWriter {
 
 pub(crate) fn create_log_writer(
     log: WriteAheadLog,
+    max_log_bytes: usize,
     ordering_waker: Arc<Waker>,
     metrics: Arc<Metrics>,
 ) -> (LogQueue, LogWriter) {
@@ -74,6 +82,8 @@ pub(crate) fn create_log_writer(
         sender,
         requested_sequence: 0,
         persisted_sequence: Arc::clone(&persisted_sequence),
+        max_log_bytes,
+        metrics: Arc::clone(&metrics),
     };
     let writer = LogWriter {
         log,

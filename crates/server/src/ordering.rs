@@ -132,14 +132,15 @@ impl OrderingThread {
         Ok(())
     }
 
-    /// Lets the node and its log drop the batches that the archive has. The node drops all stable ones
-    /// at its limit of retained bytes. The archive then skips them, which also bounds the log.
+    /// Lets the node and its log drop the batches that the archive has. At its limit, each drops all
+    /// stable ones: the archive copies only batches with a certificate, which faulty peers can withhold.
     /// Returns the height that the archive has synced.
     fn release_archived_batches(&mut self, now: Instant) -> u64 {
         let progress = self.archive.get_progress(now);
         self.node.set_archived_height(progress.copied_height);
-        let is_synced = |batch: &mut BatchId| batch.height <= progress.synced_height;
-        while let Some(batch) = self.pending_prunes.pop_front_if(is_synced) {
+        let is_log_full = self.log.is_full();
+        let is_due = |batch: &mut BatchId| is_log_full || batch.height <= progress.synced_height;
+        while let Some(batch) = self.pending_prunes.pop_front_if(is_due) {
             self.log.push_command(LogCommand::Prune(batch.tick));
         }
         if let Some(batch) = self.pending_prunes.front() {
@@ -184,6 +185,9 @@ impl OrderingThread {
                 self.snapshots
                     .update_work(|work| work.stable_height = Some(batch.height));
             }
+            Action::DeleteSnapshot(height) => self
+                .snapshots
+                .update_work(|work| work.dropped_heights.push(height)),
         }
     }
 

@@ -321,13 +321,12 @@ fn start_threads(
         sender: event_sender,
         waker: Arc::clone(&ordering_waker),
     };
-    let snapshots = Arc::new(SnapshotQueue::default());
+    let snapshots = Arc::new(SnapshotQueue::new(snapshot_store));
     let (snapshot_queue, snapshot_events, snapshot_metrics) =
         (Arc::clone(&snapshots), events.clone(), Arc::clone(&metrics));
     let snapshot_status = Arc::clone(&status);
     threads.spawn_thread("snapshot", move |shutdown| {
         snapshot_queue.run(
-            &snapshot_store,
             &snapshot_events,
             &snapshot_metrics,
             &snapshot_status,
@@ -335,8 +334,13 @@ fn start_threads(
         )
     })?;
 
-    let (log, log_writer) =
-        create_log_writer(log, Arc::clone(&ordering_waker), Arc::clone(&metrics));
+    let max_log_bytes = Limits::new(&cluster.roster).max_log_bytes;
+    let (log, log_writer) = create_log_writer(
+        log,
+        max_log_bytes,
+        Arc::clone(&ordering_waker),
+        Arc::clone(&metrics),
+    );
     threads.spawn_thread("log", |_| log_writer.run())?;
 
     let node_requester = NodeRequester {

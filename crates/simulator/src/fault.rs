@@ -99,7 +99,7 @@ pub enum MessageKind {
     Checkpoint,
     Heartbeat,
     StartAnswer,
-    /// `Repair` and `SetRequest`.
+    /// `Repair`, `SetRepair` and `SetRequest`.
     Repair,
     /// Requests, responses and equivocation proofs.
     Data,
@@ -120,7 +120,7 @@ impl MessageKind {
             Message::Checkpoint(_) => Self::Checkpoint,
             Message::Heartbeat(_) => Self::Heartbeat,
             Message::StartAnswer { .. } => Self::StartAnswer,
-            Message::Repair(_) | Message::SetRequest { .. } => Self::Repair,
+            Message::Repair(_) | Message::SetRepair(_) | Message::SetRequest { .. } => Self::Repair,
             _ => Self::Data,
         }
     }
@@ -204,6 +204,11 @@ pub enum Fault {
     MissingProgram { replicas: ReplicaMask },
     /// Each log sync and snapshot of `replicas` takes `delay_us`.
     SlowDisk {
+        replicas: ReplicaMask,
+        delay_us: Micros,
+    },
+    /// Each snapshot of `replicas` takes `delay_us` longer, as one of a large state does.
+    SlowSnapshots {
         replicas: ReplicaMask,
         delay_us: Micros,
     },

@@ -95,10 +95,11 @@ pub use campaign::{Summary, interleave_seeds, run_campaign};
 pub use config::Config;
 pub use fault::{Behaviour, Damage, Fault, FaultId, Healing, LinkSet, MessageKind, Stop};
 pub use network::Delivery;
+pub use oracle::DiskUse;
 pub use report::{Check, Effect, Report, Violation, Waits};
 pub use schedule::{
-    FIRST_AREA_SEED, FIRST_CHANGE_SEED, FIRST_SWITCH_SEED, FIRST_UNEQUAL_SEED, FIRST_UPGRADE_SEED,
-    MIN_FAULTY_TICK_COUNT, run_seed, run_seed_variant,
+    EXHAUSTION_SEED_OFFSET, FIRST_AREA_SEED, FIRST_CHANGE_SEED, FIRST_SWITCH_SEED,
+    FIRST_UNEQUAL_SEED, FIRST_UPGRADE_SEED, MIN_FAULTY_TICK_COUNT, run_seed, run_seed_variant,
 };
 pub use search::{Attack, Outcome, Profile, climb_strategies};
 pub use simulation::Simulation;

@@ -277,6 +277,7 @@ impl Simulation {
         self.fleet.check_waits(world);
         self.count_faulty_ticks();
         self.sample_recovery();
+        self.check_disk_use();
         tracing::debug!(time_us = self.world.now, "{}", self.describe_replicas());
     }
 

@@ -1,8 +1,8 @@
 //! The fixed quick subset of the seeds.
 
 use vumara_simulator::{
-    Effect, FIRST_AREA_SEED, FIRST_CHANGE_SEED, FIRST_SWITCH_SEED, FIRST_UPGRADE_SEED,
-    MIN_FAULTY_TICK_COUNT, interleave_seeds, run_campaign, run_seed,
+    EXHAUSTION_SEED_OFFSET, Effect, FIRST_AREA_SEED, FIRST_CHANGE_SEED, FIRST_SWITCH_SEED,
+    FIRST_UPGRADE_SEED, MIN_FAULTY_TICK_COUNT, interleave_seeds, run_campaign, run_seed,
 };
 
 const CHANGE_EFFECTS: [Effect; 4] = [
@@ -78,6 +78,13 @@ fn quick_subset_with_upgrades_passes() {
     assert_eq!(summary.failed_seeds, [0u64; 0]);
     let uncovered = summary.list_uncovered_effects();
     assert!(!UPGRADE_EFFECTS[..3].iter().any(|it| uncovered.contains(it)));
+}
+
+#[test]
+fn quick_subset_with_exhaustion_passes() {
+    let seeds = EXHAUSTION_SEED_OFFSET..EXHAUSTION_SEED_OFFSET + 8;
+    let summary = run_campaign(seeds, 2, |_, _| {});
+    assert_eq!(summary.failed_seeds, [0u64; 0]);
 }
 
 #[test]

@@ -61,10 +61,13 @@ impl Volume {
         pieces: impl IntoIterator<Item = &'a [u8]>,
     ) -> Result<NamedFile, StorageError> {
         let file = self.create_file(name)?;
+        let pieces = Vec::from_iter(pieces);
+        let byte_count: usize = pieces.iter().map(|piece| piece.len()).sum();
+        let sync_count = (byte_count as u64 / BULK_SYNC_BYTES) as u32;
         let (mut written_back_offset, mut synced_offset) = (offset, offset);
         for piece in pieces {
             if offset - synced_offset >= BULK_SYNC_BYTES {
-                self.pacer.run_sync(|| file.sync())?;
+                self.pacer.run_partial_sync(sync_count, || file.sync())?;
                 (written_back_offset, synced_offset) = (offset, offset);
             } else if offset - written_back_offset >= BULK_WRITE_BYTES as u64 {
                 file.write_back()?;

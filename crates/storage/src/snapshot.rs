@@ -4,7 +4,7 @@
 //! the next is written, and every 4 MiB are synced. Once 5 replicas, including this one, have
 //! synced a checkpoint, older snapshots are deleted. Earlier segments are recycled once the archive
 //! has also synced their batches, unless it is disabled, has failed, has hung for 30 s, or lags by
-//! more than the replica keeps in memory.
+//! more than the replica keeps in memory or in its log.
 
 use std::sync::Arc;
 
@@ -56,6 +56,11 @@ impl SnapshotStore {
     /// Stops delaying syncs on a slow disk, because devices will wait for the next snapshot.
     pub fn stop_pacing(&self) {
         self.volume.pacer.stop_pacing();
+    }
+
+    /// The same, until a call without `is_suspended`.
+    pub fn suspend_pacing(&self, is_suspended: bool) {
+        self.volume.pacer.suspend_pacing(is_suspended);
     }
 
     /// Returns the heights of all snapshot files, valid or not, in ascending order.

@@ -6,8 +6,10 @@ mod flood;
 mod knowledge;
 mod lying_state_transfer;
 mod obstruction;
+mod padding;
 mod presets;
 mod set_contents;
+mod slow_snapshot;
 mod strategy;
 mod tick_attack;
 mod withheld_votes;
@@ -30,6 +32,7 @@ pub use context::Transmission;
 pub use flood::{DEFAULT_FLOOD_BYTES_PER_S, FloodFault};
 pub use lying_state_transfer::Lie;
 pub use obstruction::Obstruction;
+pub use padding::Padding;
 pub use presets::{Lateness, SetFault};
 pub use set_contents::SetContents;
 pub use strategy::{Delivery, HeartbeatLies, OtherSets, Strategy, VoteMove};
@@ -55,6 +58,10 @@ pub enum PeerFault {
     WithheldVotes,
     /// False data and heights for replicas that are catching up.
     LyingStateTransfer(Option<Lie>),
+    /// Padded sets, without the votes that would let correct replicas drop them.
+    Padding(Padding),
+    /// True chunks of a snapshot, slowly, and also after correct replicas have deleted it.
+    SlowSnapshot,
     /// The peer side of `false_statements`.
     FalseStatements(StatementFault),
     /// Useless messages at a high rate.
@@ -112,6 +119,8 @@ impl Adversary {
             PeerFault::Adaptive(strategy) => Box::new(TickAttack::new(vec![strategy])),
             PeerFault::Obstruction(variant) => Box::new(obstruction::Obstructor::new(variant)),
             PeerFault::FalseStatements(variant) => Box::new(false_upgrades::FalseUpgrades(variant)),
+            PeerFault::Padding(padding) => Box::new(padding),
+            PeerFault::SlowSnapshot => Box::<slow_snapshot::SlowSnapshot>::default(),
             PeerFault::WithheldVotes => Box::new(withheld_votes::WithheldVotes),
             PeerFault::LyingStateTransfer(variant) => {
                 Box::new(lying_state_transfer::LyingStateTransfer::new(variant))

@@ -306,6 +306,9 @@ impl Behaviour for TickAttack {
                 }
             }
             Message::SetRequest { tick, .. } => return !is_correct || !self.is_attacked(*tick),
+            Message::SetRepair(sets) if is_correct => {
+                return !sets.iter().any(|set| self.is_attacked(set.tick));
+            }
             _ => {}
         }
         true

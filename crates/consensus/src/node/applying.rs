@@ -1,6 +1,7 @@
 //! Applies decided ticks in order, and passes their batches on.
 
 use super::Node;
+use super::ticking::MAX_UNCERTIFIED_TICKS;
 use crate::confirmation::{MAX_DECISION_COUNT, TickReport};
 use crate::finality::is_interim_tick;
 use crate::late_bound::TickOutcome;
@@ -9,7 +10,9 @@ use crate::live_votes::compute_vote_id;
 use crate::outbox::Deferred;
 use crate::ranking::{ReplicaList, find_third_highest};
 use crate::tick::Tick;
-use crate::timing::{PERIOD_TICKS, WINDOW_TICKS, compute_tick_timeout};
+use crate::timing::{
+    FIRST_TICK, LAST_PREDECESSOR_TICK, PERIOD_TICKS, WINDOW_TICKS, compute_tick_timeout,
+};
 use crate::{LogRecord, Micros};
 use vumara_protocol::{
     AGREEMENT_QUORUM, BatchId, Certificate, InputHeader, ReplicaId, ReplicaMask, Statement, Vote,
@@ -17,6 +20,10 @@ use vumara_protocol::{
 
 /// A replica whose disk is this many effects behind stops following, so its queue stays bounded.
 const MAX_DEFERRED_COUNT: usize = 8 * WINDOW_TICKS as usize;
+/// Faulty peers can keep this replica's base from rising. But 3 correct replicas have signed the applied
+/// tick, so their base is at most this far below it, also if the epoch began with ticks without a batch.
+const MAX_HELD_TICKS: u64 =
+    LAST_PREDECESSOR_TICK - FIRST_TICK + MAX_UNCERTIFIED_TICKS + WINDOW_TICKS;
 
 impl Node {
     pub(super) fn apply_ticks(&mut self, now: Micros) {
@@ -25,19 +32,34 @@ impl Node {
         }
         // One tick per poll: a replica that is short of processor time still votes promptly, and its
         // backlog does not lengthen the round trips from which the timeouts follow.
-        let is_applied = self.confirm_next_tick(now) && self.apply_next_tick(now);
+        let is_applied = self.ledger.get_applied_tick() < self.get_max_logged_tick()
+            && self.confirm_next_tick(now)
+            && self.apply_next_tick(now);
         if is_applied && self.ticks.is_decided(self.ledger.get_applied_tick() + 1) {
             self.outbox.wake_at(now);
         }
         self.skip_to_proven_batch(now, !is_applied);
         self.skip_empty_ticks(now);
-        let base_tick = self.participation.get_base().tick;
         // One more period stays, for peers that lag a little.
-        (self.ticks).prune_through(
-            base_tick
-                .min(self.ledger.get_applied_tick())
-                .saturating_sub(PERIOD_TICKS),
-        );
+        (self.ticks).prune_through(self.get_settled_tick().saturating_sub(PERIOD_TICKS));
+    }
+
+    /// Returns the tick through which neither this replica nor a peer needs any set or statement.
+    pub(super) fn get_settled_tick(&self) -> u64 {
+        let applied_tick = self.ledger.get_applied_tick();
+        (self.participation.get_base().tick)
+            .clamp(applied_tick.saturating_sub(MAX_HELD_TICKS), applied_tick)
+    }
+
+    /// Returns the highest tick whose records the log may take. Faulty peers can keep a checkpoint
+    /// from becoming stable here, and let the others continue. So a replica that must prune also stops
+    /// following them. Every decided tick is within the horizons of 3 correct replicas, which so still
+    /// reach the newest checkpoint, and the others can fetch that.
+    fn get_max_logged_tick(&self) -> u64 {
+        match self.pipeline.must_prune {
+            true => self.participation.get_durable_horizon(),
+            false => u64::MAX,
+        }
     }
 
     /// Returns whether the next tick is decided, and [confirmed](crate::confirmation).
@@ -166,11 +188,10 @@ impl Node {
             .checkpoints
             .certified
             .map(|checkpoint| checkpoint.batch);
-        let target = self
-            .participation
-            .get_base()
-            .max(certified.unwrap_or_default());
         let applied_tick = self.ledger.get_applied_tick();
+        // Faulty replicas can withhold every certificate, and pad the ticks since the last one.
+        let voted = (self.finality).find_voted_batch(now, applied_tick, &self.live_votes);
+        let target = (self.participation.get_base()).max(certified.max(voted).unwrap_or_default());
         let is_overdue = is_incomplete
             && self.get_waiting_time(now) >= compute_tick_timeout(self.clock.measured_bound);
         let min_gap = if is_overdue { 0 } else { PERIOD_TICKS };
@@ -188,7 +209,6 @@ impl Node {
             if target.tick > applied_tick + WINDOW_TICKS {
                 self.lister.pool.drop_waiting();
             }
-            self.cursors.applied_at = now;
             self.outbox.wake_at(now);
         }
     }
@@ -237,7 +257,15 @@ impl Node {
 
     pub(super) fn advance_pipeline(&mut self, now: Micros, live: &[ReplicaId]) {
         let applied_tick = self.ledger.get_applied_tick();
-        (self.pipeline).catch_up(now, applied_tick, &self.peers, live, &mut self.outbox);
+        let (max_logged_tick, outbox) = (self.get_max_logged_tick(), &mut self.outbox);
+        (self.pipeline).catch_up(
+            now,
+            applied_tick,
+            max_logged_tick,
+            &self.peers,
+            live,
+            outbox,
+        );
         self.commit_batches(None);
         (self.pipeline).dispatch_batches(now, self.cursors.min_reply_height, &mut self.outbox);
         // An input is complete once this replica can answer it, with its own result or its peers'.
@@ -331,8 +359,10 @@ impl Node {
     /// Records a verified finalization.
     pub(super) fn add_certificate(&mut self, certificate: Certificate) {
         if let Statement::Finalize(batch) = certificate.statement {
-            self.outbox
-                .append_record(batch.tick, LogRecord::Certificate(certificate.clone()));
+            if batch.tick <= self.get_max_logged_tick() {
+                self.outbox
+                    .append_record(batch.tick, LogRecord::Certificate(certificate.clone()));
+            }
             self.pipeline.chain.add_certificate(batch, certificate);
             self.raise_base(batch);
         }

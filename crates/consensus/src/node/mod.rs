@@ -5,7 +5,10 @@ mod applying;
 mod confirmation_tests;
 #[cfg(test)]
 mod old_disk_tests;
+#[cfg(test)]
+mod peer_influence_tests;
 mod receiving;
+mod repairing;
 mod reporting;
 #[cfg(test)]
 mod serving_tests;
@@ -27,9 +30,10 @@ use crate::confirmation::Confirmations;
 use crate::elapsed_clock::ElapsedClock;
 use crate::finality::FinalityVotes;
 use crate::first_batch_budget::FirstBatchBudget;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, is_period_end};
 use crate::lister::Lister;
 use crate::live_votes::{Challenges, LiveVotes, VoteId};
+use crate::log_size::LogSize;
 use crate::message::{Request, Response};
 use crate::outbox::Outbox;
 use crate::pace::Pace;
@@ -37,6 +41,7 @@ use crate::participation::Participation;
 use crate::peers::Peers;
 use crate::pipeline::BatchPipeline;
 use crate::relay::RelayBudgets;
+use crate::repair_window::RepairWindow;
 use crate::sync_meter::SyncMeter;
 use crate::tick_clock::TickClock;
 use crate::tick_table::TickTable;
@@ -63,6 +68,7 @@ struct Cursors {
     /// Execution answers once it has reached this height, which was the newest at admission.
     min_reply_height: Option<u64>,
     created_at: Micros,
+    /// A skip does not count, since one peer can cause it with an old certificate.
     applied_at: Micros,
     /// Whether the last applied tick counted under 5 sets, which need not match any input.
     is_applied_tick_short: bool,
@@ -122,6 +128,7 @@ pub struct Node {
     empty_ticks: LiveVotes<u64>,
     pipeline: BatchPipeline,
     relay: RelayBudgets,
+    repair_windows: [RepairWindow; REPLICA_COUNT],
     /// See [`crate::message::InputSet::predecessor`].
     predecessor: Option<Certificate>,
     first_batch_budget: FirstBatchBudget,
@@ -147,6 +154,7 @@ impl Node {
         let (own, roster) = (identity.replica, identity.cluster.roster);
         let limits = Limits::new(&roster);
         let mut outbox = Outbox::new(own);
+        outbox.log_size = LogSize::measure_records(&start.records);
         let mut horizon_record = find_horizon_record(&start.records);
         if let Some(last_batch) = start.upgrade.last_batch {
             horizon_record.base = horizon_record.base.max(last_batch);
@@ -202,6 +210,7 @@ impl Node {
                 &mut outbox,
             ),
             relay: RelayBudgets::new(),
+            repair_windows: std::array::repeat(RepairWindow::new(&roster)),
             predecessor: None,
             first_batch_budget: FirstBatchBudget::new(horizon_record.horizon_tick),
             upgrades: Upgrades::new(start.upgrade),
@@ -244,7 +253,9 @@ impl Node {
                     }
                     if let Statement::Finalize(batch) = certificate.statement {
                         chain.add_certificate(batch, certificate);
-                        certified = certified.max(batch);
+                        if is_period_end(batch.tick) {
+                            certified = certified.max(batch);
+                        }
                     }
                 }
                 _ => {}

@@ -6,13 +6,11 @@ use crate::confirmation::{MAX_DECISION_COUNT, TickReport};
 use crate::finality::REPEATED_VOTE_COUNT;
 use crate::message::{
     Heartbeat, InputSet, MAX_STATEMENTS_PER_MESSAGE, Message, NO_BATCH_VOTE_ID, RelayMessage,
-    RepairRequest, Request, Response,
+    Request, Response, SetId,
 };
-use crate::outbox::Outbox;
 use crate::participation::RecentStatements;
 use crate::pipeline::serving::MAX_CERTIFICATES_PER_RESPONSE;
 use crate::pipeline::{MAX_IMAGE_COUNT, MAX_RESULTS_PER_HEARTBEAT};
-use crate::tick::Tick;
 use crate::timing::{
     FIRST_TICK, MAX_LEAD_TICKS, PERIOD_TICKS, SILENCE_TIMEOUT, VOTE_LIFETIME, WINDOW_TICKS,
 };
@@ -25,7 +23,7 @@ use vumara_protocol::{
 };
 
 /// What a request costs of a peer's budget, besides its response.
-const REQUEST_COST_BYTES: usize = 1 << 10;
+pub(super) const REQUEST_COST_BYTES: usize = 1 << 10;
 
 /// The cause for which a peer is ignored.
 pub(super) type Violation = &'static str;
@@ -60,18 +58,14 @@ impl Node {
                 owner,
                 digest,
             } => {
-                let serve = |tick: &Tick, outbox: &mut Outbox| {
-                    tick.serve_set(sender, owner, digest, outbox)
+                let set = SetId {
+                    tick,
+                    owner,
+                    digest,
                 };
-                if self.ticks.get_tick(tick).is_some()
-                    && let held = self.ticks.open_tick(tick)
-                    && held.record_set_request(sender, owner, digest)
-                {
-                    serve(held, &mut self.outbox);
-                } else {
-                    self.serve_tick(now, sender, tick, serve);
-                }
+                self.serve_set(now, sender, set);
             }
+            Message::SetRepair(sets) => self.handle_set_repair(now, sender, &sets)?,
             Message::Proposal {
                 tick,
                 ballot,
@@ -151,10 +145,7 @@ impl Node {
             return false;
         }
         let applied_tick = self.ledger.get_applied_tick();
-        let first_tick = applied_tick
-            .min(self.participation.get_base().tick)
-            .max(FIRST_TICK - 1)
-            + 1;
+        let first_tick = self.get_settled_tick().max(FIRST_TICK - 1) + 1;
         if tick <= applied_tick + MAX_LEAD_TICKS {
             return tick >= first_tick;
         }
@@ -184,16 +175,17 @@ impl Node {
             && link_signature.is_none_or(|it| it.answer.decision.len() <= MAX_LINK_BYTES / 2)
             && signature_count <= REPLICA_COUNT;
         require(is_within_limits, "an oversized set")?;
+        // A set that is passed on is held only if it is awaited. Its owner can change that while it is
+        // on its way, so even a useless one must not displace the sender's own.
         let byte_count = set.inputs.bytes.len() as u64;
-        if !self.is_tick_expected(now, set.tick) || !self.peers[sender].set_budget.has_tokens(now) {
-            return Ok(());
-        }
-        let (peer, tick) = (&mut self.peers[sender], self.ticks.update_tick(set.tick));
-        let owner = set.owner;
-        tick.add_set(now, sender, peer.get_hop(), set);
-        // A set that is passed on must not displace the sender's own, so it costs only if it is false.
-        if owner == sender || tick.find_awaited_digest(owner).is_some() {
-            peer.set_budget.spend_tokens(now, byte_count);
+        if self.is_tick_expected(now, set.tick)
+            && (set.owner != sender
+                || self.peers[sender]
+                    .set_budget
+                    .try_spend_tokens(now, byte_count))
+        {
+            let hop = self.peers[sender].get_hop();
+            (self.ticks.update_tick(set.tick)).add_set(now, sender, hop, set);
         }
         Ok(())
     }
@@ -306,6 +298,7 @@ impl Node {
         let expires_at = self.challenges.compute_expiry(heartbeat.returned_challenge);
         self.confirmations.record_report(sender, expires_at, report);
         let challenged_at = expires_at.saturating_sub(VOTE_LIFETIME);
+        self.repair_windows[sender.index()].acknowledge_through(challenged_at);
         (self.elapsed_clock).record_heartbeat(sender, challenged_at, heartbeat.elapsed_clock_ms);
         // Votes also end when their sender falls silent.
         let expires_at = expires_at.min(now + SILENCE_TIMEOUT);
@@ -346,43 +339,6 @@ impl Node {
         let (own, cluster) = (self.identity.replica, &self.identity.cluster);
         let is_valid = |held: &TickStatement| held.signer == own && held.is_valid(cluster);
         self.participation.record_answer(sender, shown, is_valid);
-    }
-
-    fn handle_repair(
-        &mut self,
-        now: Micros,
-        sender: ReplicaId,
-        requests: &[RepairRequest],
-    ) -> Result<(), Violation> {
-        let is_within_limits = requests.len() <= WINDOW_TICKS as usize
-            && (requests.iter())
-                .all(|request| request.held_statements.len() <= MAX_STATEMENTS_PER_MESSAGE);
-        require(is_within_limits, "an oversized repair request")?;
-        for request in requests {
-            self.serve_tick(now, sender, request.tick, |tick, outbox| {
-                tick.serve_repair(sender, request, outbox)
-            });
-        }
-        Ok(())
-    }
-
-    /// Runs `serve` if the tick is here and `peer` is within its budget, and charges what it sends.
-    fn serve_tick(
-        &mut self,
-        now: Micros,
-        peer: ReplicaId,
-        number: u64,
-        serve: impl FnOnce(&Tick, &mut Outbox),
-    ) {
-        let budget = &mut self.peers[peer].repair_budget;
-        if let Some(tick) = self
-            .ticks
-            .get_tick(number)
-            .filter(|_| budget.has_tokens(now))
-        {
-            let byte_count = self.outbox.measure_sent_bytes(|outbox| serve(tick, outbox));
-            budget.spend_tokens(now, (byte_count + REQUEST_COST_BYTES / 8) as u64);
-        }
     }
 
     fn handle_finality_vote(

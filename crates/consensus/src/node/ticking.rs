@@ -7,7 +7,7 @@ use crate::ranking::{ReplicaList, find_third_highest};
 use crate::tick::{Context, Role, Tick};
 use crate::timing::{
     ANSWER_TIMEOUT, HEARTBEAT_INTERVAL, MAX_EXECUTION_LAG, MAX_OPEN_TICKS, SILENCE_TIMEOUT,
-    TICKS_IN_FLIGHT, WINDOW_TICKS, compute_repair_interval, compute_stall_timeout,
+    TICKS_IN_FLIGHT, WINDOW_TICKS, compute_stall_timeout,
 };
 use crate::{Action, LogRecord, Micros, RelayCommand};
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use vumara_protocol::{
 
 /// Ticks stay in memory until a period's certificate replaces them, so at most this many may pass
 /// without one.
-const MAX_UNCERTIFIED_TICKS: u64 = 16 * WINDOW_TICKS;
+pub(super) const MAX_UNCERTIFIED_TICKS: u64 = 16 * WINDOW_TICKS;
 
 impl Node {
     /// Performs the effects whose records have become durable.
@@ -399,37 +399,6 @@ impl Node {
         // An answer tells devices and operators that this replica can replace another.
         if self.participation.is_admitted() && !self.lacks_vote_history() {
             self.cursors.min_reply_height.get_or_insert(tip_height);
-        }
-    }
-
-    /// Asks all peers for what is missing of the ticks that are overdue, once per round trip.
-    pub(super) fn repair_ticks(&mut self, now: Micros, live: &[ReplicaId]) {
-        let hop_bound = self.clock.hop_bound;
-        if now < self.cursors.repaired_at + compute_repair_interval(self.clock.measured_bound) {
-            return;
-        }
-        // A replica that is a whole latency behind has missed messages, however late it started the tick.
-        let missed_tick = (self.get_peers_applied_tick(now)).saturating_sub(TICKS_IN_FLIGHT);
-        let first_tick = self.ledger.get_applied_tick() + 1;
-        let last_tick = (first_tick + WINDOW_TICKS - 1).min(self.pipeline.get_known_key_tick());
-        let requests: Vec<_> = (first_tick..=last_tick)
-            .map_while(|number| Some((number, self.ticks.get_tick(number)?)))
-            .filter(|(number, tick)| *number <= missed_tick || tick.is_overdue(now, hop_bound))
-            .filter(|(_, tick)| tick.list_included_sets().is_none())
-            .map(|(_, tick)| tick.request_repair(live, self.cursors.repair_count, &mut self.outbox))
-            .collect();
-        // Peers that have pruned a tick cannot confirm it, but hold a later certificate.
-        let is_unconfirmed = self.confirmations.unconfirmed_tick == first_tick;
-        if requests.is_empty() && missed_tick <= last_tick && !is_unconfirmed {
-            return;
-        }
-        self.cursors.repaired_at = now;
-        self.cursors.repair_count += 1;
-        // The responses to the repair may use up the budget that both share.
-        (self.pipeline).request_proofs(now, first_tick - 1, &mut self.outbox);
-        self.outbox.broadcast(Message::Repair(requests));
-        if let Some(vote) = self.finality.get_last_vote(self.identity.replica) {
-            self.outbox.broadcast(Message::Finalize(vote));
         }
     }
 

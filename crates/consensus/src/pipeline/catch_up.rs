@@ -8,7 +8,9 @@ use crate::peers::Peers;
 use crate::timing::{HEARTBEAT_INTERVAL, SERVING_GRACE, SILENCE_TIMEOUT, compute_stall_timeout};
 use crate::{Action, LogRecord, Micros};
 use std::sync::Arc;
-use vumara_protocol::{Batch, Checkpoint, MATCH_QUORUM, ReplicaId};
+use vumara_protocol::{Batch, Checkpoint, MATCH_QUORUM, REPLICA_COUNT, ReplicaId};
+
+const PEER_COUNT: usize = REPLICA_COUNT - 1;
 
 impl BatchPipeline {
     /// Logs and holds a final batch, unless it is already here.
@@ -51,17 +53,19 @@ impl BatchPipeline {
         }
     }
 
-    /// Fetches what leads to `applied_tick`, from the `live` peers.
+    /// Fetches what leads to `applied_tick`, from the `live` peers. The log takes no batch above
+    /// `max_logged_tick`, so only a snapshot leads beyond that.
     pub(crate) fn catch_up(
         &mut self,
         now: Micros,
         applied_tick: u64,
+        max_logged_tick: u64,
         peers: &Peers,
         live: &[ReplicaId],
         outbox: &mut Outbox,
     ) {
         let round_trip = peers.compute_quorum_round_trip(live);
-        match self.select_transfer_target(now, peers) {
+        match self.select_transfer_target(now, max_logged_tick, peers) {
             Some(target) if target.batch.tick <= applied_tick => {
                 self.choose_transfer(now, target, compute_stall_timeout(round_trip));
             }
@@ -82,8 +86,11 @@ impl BatchPipeline {
             }
             outbox.wake_at(now + HEARTBEAT_INTERVAL / 2);
         }
-        (self.fetcher).request_batches(now, &self.chain, applied_tick, live, round_trip, outbox);
+        let max_tick = applied_tick.min(max_logged_tick);
+        (self.fetcher).request_batches(now, &self.chain, max_tick, live, round_trip, outbox);
         if self.fetcher.is_fetching()
+            || self.must_prune
+            || (self.transfer.as_ref()).is_some_and(|it| it.is_unavailable(PEER_COUNT))
             || self.execution.alarm.is_some()
             || self.execution.dispatched.is_none()
         {
@@ -101,7 +108,8 @@ impl BatchPipeline {
                 .get_fetch_duration(served_at)
                 .min(SERVING_GRACE);
             let stalled_at = (transfer.progressed_at() + stall_timeout).max(served_at + max_pause);
-            transfer.checkpoint() == target || (now < stalled_at && !transfer.is_unavailable())
+            transfer.checkpoint() == target
+                || (now < stalled_at && !transfer.is_unavailable(PEER_COUNT))
         });
         if !keeps_current {
             let (height, byte_count) = (target.batch.height, target.byte_count);
@@ -121,7 +129,12 @@ impl BatchPipeline {
     }
 
     /// Returns the checkpoint to restore from, if executing batches will not do.
-    fn select_transfer_target(&self, now: Micros, peers: &Peers) -> Option<Checkpoint> {
+    fn select_transfer_target(
+        &self,
+        now: Micros,
+        max_logged_tick: u64,
+        peers: &Peers,
+    ) -> Option<Checkpoint> {
         let retained_height = self.chain.get_retained_height();
         if let Some(alarm) = &self.execution.alarm {
             return self.checkpoints.replicated.filter(|checkpoint| {
@@ -144,6 +157,7 @@ impl BatchPipeline {
             .count();
         let is_far_behind = certified.batch.height > committed.height
             && (holder_count < MATCH_QUORUM
+                || certified.batch.tick > max_logged_tick
                 || certified.batch.time_ms.abs_diff(committed.time_ms)
                     > self.checkpoint_interval_ms);
         // In the other two cases ordering waits for execution.

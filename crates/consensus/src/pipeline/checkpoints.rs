@@ -12,8 +12,9 @@ use vumara_protocol::{
 
 /// A replica resends the votes of all its images, which must not displace its 4 newest.
 const MAX_VOTES_PER_REPLICA: usize = 4 + MAX_IMAGE_COUNT;
-/// The most snapshots that a replica serves: the stable one, and its 3 newest.
-pub const MAX_IMAGE_COUNT: usize = 4;
+const NEWEST_IMAGE_COUNT: usize = 3;
+/// The most snapshots that a replica keeps: the stable one, its 3 newest, and one between them.
+pub const MAX_IMAGE_COUNT: usize = NEWEST_IMAGE_COUNT + 2;
 
 #[derive(Debug)]
 struct HeldImage {
@@ -64,8 +65,15 @@ impl Checkpoints {
             id: compute_vote_id(&vote.checkpoint),
             is_verifiable,
         });
-        if votes.len() > MAX_VOTES_PER_REPLICA {
-            votes.pop_front();
+        // The fifth vote for a held snapshot may come many checkpoints after the first four.
+        let has_image = |held: &HeldVote| {
+            let image = self.images.get(&held.vote.checkpoint.batch.height);
+            image.is_some_and(|image| image.vote.checkpoint == held.vote.checkpoint)
+        };
+        if votes.len() > MAX_VOTES_PER_REPLICA
+            && let Some(index) = votes.iter().position(|held| !has_image(held))
+        {
+            votes.remove(index);
         }
     }
 
@@ -113,24 +121,30 @@ impl Checkpoints {
             .map(|held| &held.vote)
     }
 
-    /// Stores a synced snapshot with this replica's `vote` for it.
+    /// Stores a synced snapshot with this replica's `vote` for it, and returns the height of the one
+    /// that it displaces.
     pub(crate) fn add_image(
         &mut self,
         image: Arc<SnapshotImage>,
         vote: CheckpointVote,
         is_verifiable: bool,
-    ) {
+    ) -> Option<u64> {
         self.add_vote(&vote, is_verifiable);
         let held = HeldImage { image, vote };
         self.images.insert(vote.checkpoint.batch.height, held);
-        if self.images.len() > MAX_IMAGE_COUNT {
-            // The stable snapshot may be the only one that 3 running replicas have in common.
-            let mut heights = self.images.keys().copied().peekable();
-            heights.next_if(|height| *height >= self.stable_height);
-            if let Some(height) = heights.next() {
-                self.images.remove(&height);
-            }
+        if self.images.len() <= MAX_IMAGE_COUNT {
+            return None;
         }
+        let older = (self.images.values()).take(self.images.len() - NEWEST_IMAGE_COUNT);
+        let mut batches = older.map(|held| held.vote.checkpoint.batch).peekable();
+        // The stable snapshot may be the only one that 3 running replicas have in common. After a
+        // restart it is the first, or the one whose votes the log holds.
+        batches.next_if(|batch| batch.height >= self.stable_height);
+        let logged = self.stable_votes.first().map(|vote| vote.checkpoint.batch);
+        // Replicas that cannot save every checkpoint prefer the lowest digest, so that one stays.
+        let dropped = (batches.filter(|batch| Some(*batch) != logged))
+            .max_by_key(|batch| (batch.height < self.stable_height, batch.digest))?;
+        self.images.remove(&dropped.height).map(|_| dropped.height)
     }
 
     /// Drops the snapshot at the certified height if it differs from the certified one, and

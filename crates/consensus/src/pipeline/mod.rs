@@ -5,21 +5,26 @@
 //! returning replicas. The batch of every 16th tick gets such a certificate too, which only
 //! observers use.
 //!
-//! **Checkpoints.** At the first period's end in every 8 s, and within 512 ticks of a key proposal,
-//! a replica copies its state. Another thread syncs the copy, and then the replica signs its root.
+//! **Checkpoints.** At the first period's end in every 8 s or 4,096 ticks, and within 512 ticks of a key
+//! proposal, a replica copies its state. Another thread syncs the copy, and then the replica signs its root.
 //! Three signatures certify a checkpoint, and five allow pruning the log. A replica whose root
-//! differs stops answering, and restores its state. It serves its stable snapshot and its 3 newest,
+//! differs stops answering, and restores its state. It keeps and serves at most 5 snapshots,
 //! also after a restart or a replacement of its key. A new key's link gets its certificate only
 //! once that key counts. Until then a returning replica cannot hear its owner. Peers then also
 //! serve the stable checkpoint's signatures, and 4 of those with 2 live votes certify it.
 //! Certificates of ticks whose keys are unknown can fail repeatedly, so they have their own budget
 //! of 500 signatures a second per peer, and cannot displace votes or other certificates.
 //!
+//! **Bounds.** A replica whose log or batches exceed their [`Limits`] neither signs nor logs a
+//! further tick until a checkpoint is stable. It still fetches and signs snapshots, so that happens
+//! once 5 correct replicas are connected.
+//!
 //! **Catching up.** A replica that is behind continues from the newest proven batch, and fetches
 //! the gap from all peers at once, verified by digest. It asks the next peer after a round trip and
 //! 50 ms, and has at most 2 requests at each. If the gap exceeds a checkpoint interval, or a
 //! restore is faster, it fetches the certified snapshot and verifies each 64 KiB chunk. It keeps to
-//! that snapshot through pauses of up to 2 s, and each peer holds it meanwhile. It spends at most a
+//! that snapshot through pauses of up to 2 s, unless 4 peers lack it, and each peer holds it
+//! meanwhile. So a correct peer serves it, whatever the faulty ones send. It spends at most a
 //! fifth of the time on optional transfers, and starts at most one a second.
 
 mod catch_up;
@@ -35,7 +40,7 @@ use crate::ledger::is_period_end;
 use crate::message::Message;
 use crate::outbox::{Deferred, Outbox};
 use crate::timing::{FIRST_TICK, HEARTBEAT_INTERVAL, WINDOW_TICKS};
-use crate::{ExecutionCommand, ExecutionEvent, Limits, LogRecord, Micros, Settings};
+use crate::{Action, ExecutionCommand, ExecutionEvent, Limits, LogRecord, Micros, Settings};
 use chain::Chain;
 use checkpoints::Checkpoints;
 pub use checkpoints::MAX_IMAGE_COUNT;
@@ -52,8 +57,10 @@ use vumara_protocol::{
     ReplicaId, SnapshotImage,
 };
 
-/// A checkpoint also follows each multiple of this tick, in case the wall clocks stand still.
-const MAX_CHECKPOINT_TICKS: u64 = 1 << 15;
+/// The most ticks between two checkpoints. Batch time stands still while ticks include under 5 sets.
+const MAX_CHECKPOINT_TICKS: u64 = 4_096;
+/// Measures the checkpoint interval after batch time has fallen. Settings may differ among replicas.
+const NOMINAL_TICK_MS: u64 = 8;
 /// After a command that may replace a key, a checkpoint follows the next multiple of this tick. A
 /// replica whose execution lags must learn the outcome in time, and can then fetch it.
 const KEY_CHECKPOINT_TICKS: u64 = KEY_ACTIVATION_TICKS / 4;
@@ -85,8 +92,10 @@ pub(crate) struct BatchPipeline {
     pub(crate) snapshot_height: u64,
     /// See [`crate::Node::set_archived_height`].
     pub(crate) archived_height: u64,
-    /// The last dispatched batch that ends a period, and the height of the last checkpoint.
-    period_end: (Option<BatchId>, u64),
+    /// The last dispatched or restored batch that has a snapshot.
+    last_checkpoint: BatchId,
+    /// Whether the log or the batches exceed their limit, and `last_checkpoint` can become stable.
+    pub(crate) must_prune: bool,
     /// Whether a batch that was dispatched since the last checkpoint may replace a key.
     has_key_command: bool,
     /// In the order of their ticks.
@@ -110,8 +119,10 @@ impl BatchPipeline {
         outbox: &mut Outbox,
     ) -> Self {
         let base = (snapshot.as_ref()).map_or(identity.cluster.genesis, |image| image.checkpoint);
+        let mut limits = Limits::new(&identity.cluster.roster);
+        limits.max_log_bytes = settings.max_log_bytes.unwrap_or(limits.max_log_bytes);
         let mut pipeline = Self {
-            limits: Limits::new(&identity.cluster.roster),
+            limits,
             identity,
             checkpoint_interval_ms: settings.checkpoint_interval_ms,
             chain: Chain::new(base.batch),
@@ -125,7 +136,8 @@ impl BatchPipeline {
             stable_height: 0,
             snapshot_height: base.batch.height,
             archived_height: u64::MAX,
-            period_end: (None, 0),
+            last_checkpoint: BatchId::default(),
+            must_prune: false,
             has_key_command: false,
             pending_changes: VecDeque::new(),
             empty_tick: FIRST_TICK,
@@ -173,13 +185,20 @@ impl BatchPipeline {
         last_tick.map_or(0, |tick| tick + KEY_ACTIVATION_TICKS)
     }
 
-    /// Returns the highest tick that this replica may sign: it must know that tick's keys, and its
-    /// batches must not outgrow their limit while a checkpoint can become stable.
+    /// Returns the highest tick to which the horizon may rise. This replica must know its keys.
     pub(crate) fn get_max_tick(&self) -> u64 {
-        let must_prune = self.chain.get_byte_count() > self.limits.max_retained_bytes
-            && self.period_end.1 > self.stable_height;
-        (self.get_known_key_tick() - if must_prune { KEY_ACTIVATION_TICKS } else { 0 })
-            .min(*self.identity.find_key_ticks().end())
+        match self.must_prune {
+            true => 0,
+            false => (self.get_known_key_tick()).min(*self.identity.find_key_ticks().end()),
+        }
+    }
+
+    /// Returns whether the last checkpoint is not yet stable, and any 5 replicas can make it so. A
+    /// new key cannot sign one that precedes its first tick.
+    fn has_pending_checkpoint(&self) -> bool {
+        let key_tick = (self.find_last_key_change_tick()).saturating_sub(KEY_ACTIVATION_TICKS);
+        self.last_checkpoint.height > self.stable_height
+            && self.last_checkpoint.tick >= key_tick.max(FIRST_TICK)
     }
 
     /// Commits the next batch, and returns it with the headers of its inputs.
@@ -326,7 +345,7 @@ impl BatchPipeline {
     }
 
     /// Returns whether a checkpoint follows `batch`. All replicas decide alike, because a snapshot
-    /// is always at the end of a period, or before the first one.
+    /// is always at a checkpoint, or before the first one.
     fn record_period_end(&mut self, batch: BatchId) -> bool {
         self.has_key_command |=
             (self.pending_changes.iter()).any(|change| change.last_height == batch.height);
@@ -334,20 +353,24 @@ impl BatchPipeline {
             return false;
         }
         let get_interval = |batch: BatchId| batch.time_ms / self.checkpoint_interval_ms;
-        let is_checkpoint = self.period_end.0.replace(batch).map(get_interval)
-            != Some(get_interval(batch))
-            || batch.tick.is_multiple_of(MAX_CHECKPOINT_TICKS)
+        let (interval, last_interval) = (get_interval(batch), get_interval(self.last_checkpoint));
+        let tick_count = batch.tick.saturating_sub(self.last_checkpoint.tick);
+        // Faulty replicas can move batch time back and forth between the clocks of correct ones.
+        let is_checkpoint = interval > last_interval
+            || (interval < last_interval
+                && tick_count * NOMINAL_TICK_MS >= self.checkpoint_interval_ms)
+            || tick_count >= MAX_CHECKPOINT_TICKS
             || (self.has_key_command && batch.tick.is_multiple_of(KEY_CHECKPOINT_TICKS));
         if is_checkpoint {
             self.has_key_command = false;
-            self.period_end.1 = batch.height;
+            self.last_checkpoint = batch;
         }
         is_checkpoint
     }
 
     fn restore_state(&mut self, image: Arc<SnapshotImage>, outbox: &mut Outbox) {
         let batch = image.checkpoint.batch;
-        self.period_end = (Some(batch).filter(|batch| is_period_end(batch.tick)), 0);
+        self.last_checkpoint = batch;
         self.has_key_command = false;
         self.execution.dispatched = Some(batch);
         self.execution.restored_height = batch.height;
@@ -366,7 +389,12 @@ impl BatchPipeline {
         let is_key_expired = image.checkpoint.batch.tick > *self.identity.find_key_ticks().end();
         if (is_certified || !is_suspect) && !is_key_expired {
             let is_verifiable = vote.is_valid(&self.identity.cluster);
-            self.checkpoints.add_image(image, vote, is_verifiable);
+            // A transferred snapshot may already have replaced the file of a dropped one.
+            if let Some(dropped_height) = self.checkpoints.add_image(image, vote, is_verifiable)
+                && self.unsaved_height != Some(dropped_height)
+            {
+                outbox.push_action(Action::DeleteSnapshot(dropped_height));
+            }
             outbox.broadcast(Message::Checkpoint(vote));
         }
     }
@@ -396,6 +424,7 @@ impl BatchPipeline {
             self.stable_height = stable.batch.height;
             let votes = Vec::from_iter(self.checkpoints.iter_verifiable_votes(&stable).copied());
             self.checkpoints.stable_votes.clone_from(&votes);
+            outbox.log_size.prune_through(stable.batch.tick);
             outbox.append_record(stable.batch.tick, LogRecord::CheckpointVotes(votes));
             outbox.defer_until_persisted(Deferred::Prune(stable.batch));
         }
@@ -403,6 +432,51 @@ impl BatchPipeline {
             self.chain.prune_through(self.stable_height);
         }
         self.checkpoints.release_images(now, self.stable_height);
+        let is_full = self.chain.get_byte_count() > self.limits.max_retained_bytes
+            || outbox.log_size.get_byte_count() > self.limits.max_log_bytes;
+        self.must_prune = is_full && self.has_pending_checkpoint();
         stable.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::create_identities;
+    use crate::timing::PERIOD_TICKS;
+
+    /// Returns the checkpoints of the first 10,000 ticks, as offsets from the first one.
+    fn list_checkpoints(get_time_ms: impl Fn(u64) -> u64) -> Vec<u64> {
+        let (identity, settings) = (create_identities().remove(0), Settings::default());
+        let outbox = &mut Outbox::new(identity.replica);
+        let mut pipeline = BatchPipeline::new(identity, &settings, vec![], None, outbox);
+        let is_checkpoint = |offset: &u64| {
+            pipeline.record_period_end(BatchId {
+                tick: FIRST_TICK + offset,
+                time_ms: get_time_ms(*offset),
+                ..BatchId::default()
+            })
+        };
+        let offsets = (PERIOD_TICKS..10_000).step_by(PERIOD_TICKS as usize);
+        offsets.filter(is_checkpoint).collect()
+    }
+
+    #[test]
+    fn checkpoints_continue_while_batch_time_stands_still() {
+        assert_eq!(list_checkpoints(|_| 0), [64, 4_160, 8_256]);
+    }
+
+    #[test]
+    fn alternating_batch_time_at_most_triples_the_checkpoints() {
+        let expected_count = list_checkpoints(|offset| 8 * offset).len();
+        let offsets = list_checkpoints(|offset| 8 * offset + offset / PERIOD_TICKS % 2 * 60_000);
+        assert_eq!(expected_count, 10);
+        assert!(offsets.len() <= 3 * expected_count, "offsets={offsets:?}");
+    }
+
+    #[test]
+    fn checkpoints_continue_after_batch_time_has_fallen() {
+        let offsets = list_checkpoints(|offset| if offset == 64 { 86_400_000 } else { 8 * offset });
+        assert_eq!(offsets[..3], [64, 1_088, 2_048]);
     }
 }

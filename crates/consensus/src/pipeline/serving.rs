@@ -33,12 +33,17 @@ impl BatchPipeline {
                 chunk_digests: (self.checkpoints.find_image(&checkpoint.root))
                     .map_or_else(Vec::new, |image| image.chunk_digests.clone()),
             },
-            Request::Chunk { root, index } => Response::Chunk {
-                root,
-                index,
-                bytes: (self.checkpoints.find_image(&root))
-                    .and_then(|image| image.bytes.chunks(CHUNK_BYTES).nth(index as usize))
-                    .map_or_else(Vec::new, <[u8]>::to_vec),
+            Request::Chunk { root, index } => match self.checkpoints.find_image(&root) {
+                Some(image) => Response::Chunk {
+                    root,
+                    index,
+                    bytes: (image.bytes.chunks(CHUNK_BYTES).nth(index as usize))
+                        .map_or_else(Vec::new, <[u8]>::to_vec),
+                },
+                None => Response::Manifest {
+                    root,
+                    chunk_digests: Vec::new(),
+                },
             },
         }
     }

@@ -5,8 +5,8 @@ use crate::message::{Request, Response};
 use crate::ranking::find_third_highest;
 use crate::timing::{FETCH_TIMEOUT, HEARTBEAT_INTERVAL, SILENCE_TIMEOUT};
 use vumara_protocol::{
-    CHUNK_BYTES, Checkpoint, Digest, HashDomain, REPLICA_COUNT, ReplicaId, ReplicaMask,
-    SnapshotImage,
+    CHUNK_BYTES, Checkpoint, Digest, HashDomain, MAX_FAULTY_COUNT, REPLICA_COUNT, ReplicaId,
+    ReplicaMask, SnapshotImage,
 };
 
 /// A chunk that one peer has not delivered after this long is also requested from another.
@@ -56,7 +56,7 @@ pub struct SnapshotTransfer {
     manifest_due_at: Micros,
     /// The peers whose response is expected by then.
     asked: ReplicaMask,
-    /// The peers that answered that they lack the snapshot.
+    /// The peers that answered that they lack the snapshot, and have sent no part of it since.
     lacking: ReplicaMask,
     started_at: Micros,
     progressed_at: Micros,
@@ -100,9 +100,10 @@ impl SnapshotTransfer {
             .unwrap_or(self.started_at)
     }
 
-    /// Returns whether no peer has sent the manifest, and most have said that they lack it.
-    pub fn is_unavailable(&self) -> bool {
-        self.chunks.is_empty() && self.lacking.len() > REPLICA_COUNT / 2
+    /// Returns whether so many of the `source_count` replicas that could be asked lack the snapshot,
+    /// that only faulty ones may be serving it.
+    pub fn is_unavailable(&self, source_count: usize) -> bool {
+        self.lacking.len() + MAX_FAULTY_COUNT >= source_count
     }
 
     /// Returns whether every chunk is verified.
@@ -192,9 +193,11 @@ impl SnapshotTransfer {
         chunk_digests: Vec<Digest>,
     ) -> bool {
         if chunk_digests.is_empty() {
-            self.lacking.insert(peer);
+            self.record_lacking(now, peer);
+            return true;
         }
-        if !self.chunks.is_empty() || chunk_digests.is_empty() {
+        self.lacking.remove(peer);
+        if !self.chunks.is_empty() {
             return true;
         }
         if chunk_digests.len() != self.needed_count
@@ -208,7 +211,19 @@ impl SnapshotTransfer {
         true
     }
 
+    /// Takes the oldest request to `peer` as refused, because the response does not name its chunk.
+    fn record_lacking(&mut self, now: Micros, peer: ReplicaId) {
+        self.lacking.insert(peer);
+        let outstanding = self.sources[peer.index()].outstanding.iter();
+        if let Some(&(index, _)) = outstanding.min_by_key(|(_, requested_at)| *requested_at) {
+            self.handle_chunk(now, peer, index, &[]);
+        }
+    }
+
     fn handle_chunk(&mut self, now: Micros, peer: ReplicaId, index: u32, bytes: &[u8]) -> bool {
+        if !bytes.is_empty() {
+            self.lacking.remove(peer);
+        }
         let source = &mut self.sources[peer.index()];
         let position = (source.outstanding.iter()).position(|(other, _)| *other == index);
         let requested_at = position.map(|position| source.outstanding.swap_remove(position).1);

@@ -3,7 +3,7 @@
 use super::{Context, Tick};
 use crate::Micros;
 use crate::agreement::Decision;
-use crate::message::{MAX_STATEMENTS_PER_MESSAGE, Message, RepairRequest, get_statement_id};
+use crate::message::{MAX_STATEMENTS_PER_MESSAGE, Message, RepairRequest, SetId, get_statement_id};
 use crate::outbox::Outbox;
 use crate::timing::{compute_repair_interval, compute_tick_timeout};
 use vumara_protocol::{
@@ -204,21 +204,19 @@ impl Tick {
             && self.voted_at + compute_repair_interval(hop_bound) <= now
     }
 
-    /// Describes what this replica holds, and asks one of `sources` for each missing set. The
-    /// choice rotates with `attempt`.
-    pub(crate) fn request_repair(
-        &self,
-        sources: &[ReplicaId],
-        attempt: usize,
-        outbox: &mut Outbox,
-    ) -> RepairRequest {
-        for owner in ReplicaId::all() {
-            let index =
-                (attempt + self.number as usize % 64 + owner.index()) % sources.len().max(1);
-            if let Some((digest, source)) = self.find_missing_set(owner).zip(sources.get(index)) {
-                self.request_set(ReplicaMask::of(*source), owner, digest, outbox);
-            }
-        }
+    /// Iterates over the notarized sets that are needed and not here.
+    pub(crate) fn iter_missing_sets(&self) -> impl Iterator<Item = SetId> {
+        ReplicaId::all().filter_map(|owner| {
+            Some(SetId {
+                tick: self.number,
+                owner,
+                digest: self.find_missing_set(owner)?,
+            })
+        })
+    }
+
+    /// Describes what this replica holds.
+    pub(crate) fn create_repair_request(&self) -> RepairRequest {
         let awaits_sets = !self.echo_senders.contains(self.own) && self.sets.get_start().is_none();
         RepairRequest {
             tick: self.number,

@@ -132,3 +132,20 @@ fn replica_without_a_lag_requests_nothing() {
     (0..2).for_each(|_| replica.send_input(connection, &list_inputs()[1]));
     assert_eq!(take_messages(&mut replica), []);
 }
+
+#[test]
+fn a_peer_cannot_have_more_results_copied_than_its_budget() {
+    let mut replica = Replica::start().populate();
+    let input = create_move(TRAINS[0], 2, &[0, 1]);
+    replica.execute_batch([input.clone()]);
+    let request = RelayMessage::Request {
+        configuration_number: 0,
+        inputs: vec![input.header; 30_000],
+    };
+    deliver_message(&mut replica, 1, request);
+    let byte_count = borsh::object_length(&take_messages(&mut replica)).unwrap();
+    assert!(
+        (600_000..700_000).contains(&byte_count),
+        "byte_count={byte_count}"
+    );
+}

@@ -10,7 +10,7 @@ use vumara_authority::{
     BlockId, Command, Device, Encoding, Restriction, RestrictionId, Snapshot, TrainId,
 };
 use vumara_consensus::ExecutionEvent;
-use vumara_execution::{ExecutionError, Implementation, StateMachine};
+use vumara_execution::{ExecutionError, Implementation, SnapshotWork, StateMachine};
 use vumara_protocol::{BatchVersion, DeviceId, DeviceRoster, Input, SnapshotImage, get_layout_tag};
 
 /// Draws one input for `device`, mostly of its current session.
@@ -293,4 +293,24 @@ fn last_key_generation_and_last_session_number_open_nothing() {
     let outcomes = opens.map(|open| replica.exchange_input(connection, &open).unwrap().outcome);
     use vumara_protocol::Outcome::{KeysRevoked, SessionMismatch};
     assert_eq!(outcomes, [KeysRevoked, SessionMismatch]);
+}
+
+#[test]
+fn fetched_snapshot_is_saved_first_and_replaces_the_jobs_up_to_its_height() {
+    for has_later_job in [false, true] {
+        let (mut replica, mut work) = (Replica::start(), SnapshotWork::default());
+        work.add_job(replica.begin_checkpoint());
+        let image = replica.take_snapshot();
+        work.fetched_image = Some(image.clone());
+        let mut expected = vec![image.checkpoint.batch];
+        if has_later_job {
+            work.add_job(replica.begin_checkpoint());
+            expected.push(replica.last_batch);
+        }
+        let images = std::iter::from_fn(|| work.take_round().into_image());
+        assert_eq!(
+            Vec::from_iter(images.map(|it| it.checkpoint.batch)),
+            expected
+        );
+    }
 }

@@ -19,7 +19,7 @@ use crate::CertifiedCheckpoint;
 const VOTE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A transfer that stalls for this long has lost its snapshot to a newer one.
 const STALL_TIMEOUT: Micros = 3_000_000;
-/// A correct replica serves at most 4 snapshots.
+/// A correct replica serves at most 5 snapshots.
 const MAX_VOTE_COUNT: usize = 8;
 
 pub struct SnapshotFetcher {
@@ -51,6 +51,7 @@ impl SnapshotFetcher {
         let now = self.read_clock();
         let abandoned = self.transfer.take_if(|(start, transfer)| {
             !heights.contains(&start.checkpoint.batch.height)
+                || transfer.is_unavailable(REPLICA_COUNT)
                 || now > transfer.progressed_at() + STALL_TIMEOUT
         });
         if abandoned.is_some() {

@@ -70,10 +70,14 @@ impl Behaviour {
             Self::Peer(PeerFault::Equivocate) => Effect::Equivocate,
             Self::Peer(PeerFault::LateProposal(_)) => Effect::LateProposal,
             Self::Peer(PeerFault::PartialProposal) => Effect::PartialProposal,
-            Self::Peer(PeerFault::FalseInputSets(_)) => Effect::FalseInputSets,
+            Self::Peer(PeerFault::FalseInputSets(_) | PeerFault::Padding(_)) => {
+                Effect::FalseInputSets
+            }
             Self::Peer(PeerFault::WithheldVotes) => Effect::WithheldVotes,
             Self::Peer(PeerFault::FalseStatements(_)) => Effect::FalseUpgradeStatements,
-            Self::Peer(PeerFault::LyingStateTransfer(_)) => Effect::LyingStateTransfer,
+            Self::Peer(PeerFault::LyingStateTransfer(_) | PeerFault::SlowSnapshot) => {
+                Effect::LyingStateTransfer
+            }
             Self::Peer(PeerFault::Flood { .. }) => Effect::Flood,
             Self::Peer(PeerFault::Adaptive(_) | PeerFault::Obstruction(_)) => Effect::Adaptive,
             Self::Replies(fault) if fault.has_true_answers() => Effect::FalseNotifications,

@@ -14,6 +14,7 @@ struct RecordSummary {
     /// The highest tick of a set or of statements.
     tick: Option<u64>,
     is_history_lost: bool,
+    byte_count: usize,
 }
 
 impl RecordSummary {
@@ -25,6 +26,7 @@ impl RecordSummary {
                 _ => None,
             },
             is_history_lost: matches!(record, LogRecord::Horizon(it) if it.is_history_lost),
+            byte_count: borsh::object_length(record).expect("a record has a length"),
         }
     }
 }
@@ -34,6 +36,7 @@ pub(crate) struct Disk {
     log: VecDeque<(u64, LogRecord)>,
     /// The [`RecordSummary`] of each record of `log`, so that a scan reads few cache lines.
     summaries: VecDeque<RecordSummary>,
+    pub(super) log_bytes: usize,
     pub(crate) snapshots: BTreeMap<u64, Arc<SnapshotImage>>,
     /// The published links.
     pub(crate) chain: Option<Chain>,
@@ -46,7 +49,9 @@ pub(crate) struct Disk {
 impl Disk {
     pub(crate) fn append_records(&mut self, records: impl Iterator<Item = (u64, LogRecord)>) {
         for entry in records {
-            self.summaries.push_back(RecordSummary::new(&entry.1));
+            let summary = RecordSummary::new(&entry.1);
+            self.log_bytes += summary.byte_count;
+            self.summaries.push_back(summary);
             self.log.push_back(entry);
         }
     }
@@ -78,13 +83,14 @@ impl Disk {
     /// Deletes the leading records below `tick`. Real storage deletes whole segments, so less.
     pub(crate) fn prune_log(&mut self, tick: u64) {
         while self.log.pop_front_if(|(other, _)| *other < tick).is_some() {
-            self.summaries.pop_front();
+            self.log_bytes -= self.summaries.pop_front().map_or(0, |it| it.byte_count);
         }
     }
 
     fn clear_log(&mut self) {
         self.log.clear();
         self.summaries.clear();
+        self.log_bytes = 0;
     }
 
     pub(crate) fn clear_for_upgrade(&mut self) {

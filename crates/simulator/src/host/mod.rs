@@ -14,7 +14,7 @@ mod snapshots;
 mod upgrade;
 
 use crate::world::{HostId, World};
-use crate::{Damage, Effect, Fault, Micros, NEVER, Stop};
+use crate::{Damage, DiskUse, Effect, Fault, Micros, NEVER, Stop};
 use byzantine::{Byzantine, DefectSwitches};
 use devices::DeviceThread;
 pub(crate) use disk::Disk;
@@ -246,6 +246,13 @@ impl Host {
     pub(crate) fn review_status(&self, world: &mut World) {
         if let Some(status) = self.get_status(world) {
             world.check_status(self.id.replica, &status);
+        }
+    }
+
+    pub(crate) fn measure_disk_use(&self) -> DiskUse {
+        DiskUse {
+            log_bytes: self.disk.log_bytes,
+            snapshot_count: self.disk.snapshots.len(),
         }
     }
 

@@ -214,6 +214,7 @@ impl Process {
             }
             Action::Relay(command) => self.execution.post_relay_command(world.now, command),
             Action::SaveSnapshot(image) => self.snapshots.work.fetched_image = Some(image),
+            Action::DeleteSnapshot(height) => self.snapshots.work.dropped_heights.push(height),
             Action::Prune(batch) => {
                 world.count_effect(Effect::LogPruning);
                 disk.prune_log(batch.tick);

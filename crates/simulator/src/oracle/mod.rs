@@ -1,5 +1,6 @@
 //! The checks that see inside the cluster. The history checker adds the clients' view.
 
+mod disk_use;
 mod divergence;
 mod liveness;
 mod repetitions;
@@ -9,6 +10,7 @@ mod statements;
 mod time;
 mod upgrades;
 
+pub use disk_use::DiskUse;
 pub(crate) use liveness::LivenessOracle;
 pub(crate) use repetitions::RepetitionOracle;
 pub(crate) use safety::SafetyOracle;

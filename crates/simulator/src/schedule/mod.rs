@@ -1,9 +1,12 @@
 //! Draws a fault schedule from a seed, and runs it.
 
 mod area;
+mod exhaustion;
 mod switches;
 mod unequal;
 mod upgrades;
+
+pub use exhaustion::EXHAUSTION_SEED_OFFSET;
 
 use crate::fault::MAX_TOLERATED_SLOWNESS_US;
 use crate::railway::LINE_BLOCK_COUNT;
@@ -123,6 +126,9 @@ impl Scheduler {
             // Switches take seconds, and a seed's cost is proportional to its ticks.
             config.settings.min_tick_interval_us = 16 * MILLISECOND;
         }
+        if exhaustion::has_exhaustion(seed) {
+            exhaustion::limit_log(&mut config);
+        }
         // The limit for unequal replicas is that of one input, and a lift without a serial takes two.
         let simulation = match Simulation::new(config) {
             simulation if seed >= FIRST_UNEQUAL_SEED => simulation,
@@ -158,6 +164,9 @@ impl Scheduler {
             self.advance_time(START_UP_US);
         }
         self.begin_lasting_faults();
+        if exhaustion::has_exhaustion(self.simulation.world.config.seed) {
+            self.run_exhaustion(&kinds);
+        }
         if switches.is_some_and(|it| !it.is_controlled) {
             self.run_control_start(&kinds);
         }

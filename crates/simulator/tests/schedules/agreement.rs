@@ -181,7 +181,7 @@ fn set_that_no_disk_holds_is_excluded() {
     let tick = cluster.find_future_tick();
     cluster.set_filter(&CORRECT, move |from, _, message| {
         drop_if(match message {
-            Message::SetRequest { .. } | Message::Repair(_) => true,
+            Message::SetRequest { .. } | Message::SetRepair(_) | Message::Repair(_) => true,
             _ => {
                 get_tick(message) == Some(tick)
                     && (is_faulty(from) || get_statements(message).len() > 1)

@@ -5,6 +5,7 @@ mod attacks;
 mod changes;
 mod collusion;
 mod confirmation_window;
+mod exhaustion;
 mod load;
 mod missed_deadlines;
 mod notifications;

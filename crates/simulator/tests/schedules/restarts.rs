@@ -472,3 +472,17 @@ fn partition_of_ten_minutes_leaves_no_backlog() {
     cluster.run_for_ms(2_000);
     cluster.finish_within(200);
 }
+
+/// No replica can tell its copy from its current disk. See `journal/rollback-and-forged-addresses.md`.
+#[test]
+#[should_panic(expected = "check: Agreement")]
+fn restoring_all_data_directories_from_copies_keeps_one_history() {
+    let mut cluster = Cluster::start(Config::default());
+    cluster.simulation.copy_disks();
+    cluster.run_for_ms(1_000);
+    let outage = cluster.stop_replicas(&ALL);
+    (ALL.iter()).for_each(|replica| cluster.simulation.damage_disk(*replica, Damage::Rollback));
+    cluster.simulation.end_fault(outage);
+    cluster.run_for_ms(2_000);
+    assert_eq!(cluster.simulation.report().violations, []);
+}

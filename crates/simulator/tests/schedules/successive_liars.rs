@@ -64,7 +64,9 @@ fn five_replicas_confirm_a_tick_that_one_of_them_has_skipped() {
     let tick = cluster.find_future_tick();
     cluster.set_filter(&[B, D], move |_, to, message| {
         drop_if(match message {
-            Message::Checkpoint(_) | Message::Response(Response::Checkpoints(_)) => to == B,
+            Message::Checkpoint(_)
+            | Message::Finalize(_)
+            | Message::Response(Response::Checkpoints(_)) => to == B,
             _ => [B, D].contains(&to) && has_vote(message) && get_tick(message) == Some(tick),
         })
     });

@@ -73,6 +73,29 @@ fn a_flood_of_bytes_that_do_not_decrypt_is_throttled() {
     assert_below(statistics.udp_rx.bytes, 3_700_000);
 }
 
+/// Only decrypting a packet shows its sender. See `journal/rollback-and-forged-addresses.md`.
+#[test]
+#[should_panic(expected = "a vote of the impersonated peer is late")]
+fn packets_with_the_forged_address_of_a_peer_do_not_delay_that_peer() {
+    let mut world = World::connect(2, NEAR);
+    let source = get_connection(&mut world, 0, 1).remote_address();
+    let destination = get_connection(&mut world, 1, 0).remote_address();
+    let start = world.read_clock();
+    for _ in 0..200 {
+        (0..20).for_each(|_| {
+            (world.wire.borrow_mut()).send_packet(source, destination, &[0x40; 1_400])
+        });
+        world.send_message(1, 0, Vote, 200);
+        world.run_for(ms(1));
+    }
+    world.run_for(ms(1_000));
+    let delay = world.find_delay(Vote, start, 1.0);
+    assert!(
+        delay < ms(5),
+        "a vote of the impersonated peer is late: delay={delay:?}"
+    );
+}
+
 #[test]
 fn a_flood_of_handshakes_is_throttled() {
     let mut world = World::connect(

@@ -5,8 +5,8 @@ use super::requester::MAX_REQUEST_COUNT;
 use crate::state::session::is_state_change;
 use crate::{ExecutedBatch, StateMachine};
 use foldhash::HashMap;
-use vumara_consensus::Micros;
 use vumara_consensus::message::{InputResult, ResultContents};
+use vumara_consensus::{Micros, ResultBudget};
 use vumara_protocol::{DeviceId, InputHeader, InputVersion, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
 /// The peers that get a device's results. A faulty one can only prolong that.
@@ -24,6 +24,7 @@ pub(in crate::executor) struct Responder {
     subscriptions: HashMap<DeviceId, Subscription>,
     next_sweep_at: Micros,
     unsent: [Vec<InputResult>; REPLICA_COUNT],
+    budgets: [ResultBudget; REPLICA_COUNT],
     /// By peer, what it asked for while a batch had the state.
     deferred: [Vec<InputHeader>; REPLICA_COUNT],
 }
@@ -51,7 +52,9 @@ impl Responder {
         for header in (inputs.iter()).filter(|header| header.device.0 < table.device_count()) {
             let session = table.load_session(header.device);
             if session.is_last_input(header) {
-                self.unsent[peer.index()].push(state.get_last_result(&session));
+                let budget = &mut self.budgets[peer.index()];
+                let result = budget.charge_result(now, || state.get_last_result(&session));
+                self.unsent[peer.index()].extend(result);
             } else if !session.is_superseded(header) {
                 let subscription = self.subscriptions.entry(header.device).or_default();
                 subscription.peers.insert(peer);
