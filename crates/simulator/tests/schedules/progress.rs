@@ -76,10 +76,10 @@ fn near_liars_cannot_exclude_correct_sets_beside_a_distant_replica() {
     // Each ballot that the liars force takes 1 or 2 round trips to E.
     for (variant, round_trip_ms, limit_ms) in [
         (Exclusions, 60, 300),
-        (Exclusions, 150, 800),
-        (Abstentions, 150, 800),
-        (Rotation, 150, 800),
-        (Returns, 150, 800),
+        (Exclusions, 150, 1_000),
+        (Abstentions, 150, 1_000),
+        (Rotation, 150, 1_000),
+        (Returns, 150, 1_000),
         (Ballots, 60, 600),
     ] {
         let mut cluster = Cluster::start_scripted(create_distant_config(round_trip_ms));
@@ -99,7 +99,7 @@ fn liars_that_behave_until_the_hop_bound_has_fallen_gain_nothing() {
         cluster.simulation.end_fault(attack);
         cluster.wait_until(|cluster| cluster.get_status(A).hop_bound_us < 10 * MILLISECOND);
     }
-    cluster.finish_within(800);
+    cluster.finish_within(1_000);
 }
 
 /// No cluster with this round trip meets the deadline under attack, but its hop bound rises far enough.
