@@ -15,6 +15,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [tick-pace](tick-pace.md): why the tick interval follows the load, and what a tick costs.
 - [disk-writes](disk-writes.md): how the log and the archive shrank.
 - [resource-bounds](resource-bounds.md): what peers can make a replica store, hold and transfer, and the bound of each.
+- [rollback-and-forged-addresses](rollback-and-forged-addresses.md): why restoring all data directories forks the history, and what a host without a key can delay.
 - [signatures](signatures.md) †: the cost of signing and verifying, and the choice of scheme.
 - [peer-transport](peer-transport.md): why peer links use QUIC.
 - [unlanded-ordering-fixes](unlanded-ordering-fixes.md): which fixes were taken from a refused submission.

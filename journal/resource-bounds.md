@@ -25,7 +25,7 @@ D is 1 KiB per device, and at least 128 MiB. L is 3 D.
 | Spare log segments | Follows the log | The largest log so far | The same |
 | Snapshot files | 3 slow peers, or withheld votes | **None** | 5, 2 that await deletion, and the one being written |
 | Snapshots in memory | Any peer, by requesting one | 4, and 1 per peer and for observers | 5, and the same |
-| Snapshot rate | 2 liars, if 2 correct wall clocks are over 8 s off | One per period; at most 2 wait | The same |
+| Snapshot rate | 2 liars, if 2 correct wall clocks are over 8 s off | **One per period** | 2 per 1,000 ticks, besides one per interval |
 | Archive | Nobody | Its budget | The same |
 | Ticks in memory | 2 liars and 1 absent replica | 2,048 for a signer; **none** for one whose base they hold back | 4,288 |
 | Sets in memory | Their sender | 2 per owner and tick; 8 MiB/s per peer | The same |
@@ -40,6 +40,7 @@ D is 1 KiB per device, and at least 128 MiB. L is 3 D.
 | Choice of an old checkpoint | 2 liars with its proof | Kept while they serve it | Left once 3 peers vote for a newer one, unless a correct peer serves it |
 | Saving a fetched snapshot | Own pacing | **1 s per 4 MiB,** after up to 2 others | Unpaced, after the one in progress |
 | Saving an own snapshot | Own pacing | **1 s per 4 MiB** | 6 s of gaps |
+| Noticing a missed upgrade | One liar with old certificates | **Half of the absence** | 500 ms |
 | Transfer at an upgrade | Liars | The new release starts from a checkpoint with 5 votes | The same |
 
 ## The log
@@ -65,6 +66,7 @@ so every replica now also keeps that one. With snapshots that took 5 intervals, 
 
 A returning replica requested 128 ticks and their sets every 15 ms, whatever was in flight. Its own measure of the round trip was no help, because that depends on the heartbeats that the responses displace.
 Only the responder knows the sizes, so the window is there. A heartbeat's returned challenge acknowledges what preceded it, so no message was added for that.
+In simulation at 60 Mbit/s, about 115 missing sets were sent 822 times without the window, 145 times with it, and 115 times once each was requested only in every second round.
 Sets that a running tick awaits stay outside the window, since the bound on the wait needs them at once.
 
 The first version let a replica skip to a period with 3 live votes, and deadlocked in `a_replica_that_missed_an_unpublished_key_change_is_one_of_five`. After a skip the horizon waits for a certificate of the skipped ticks,
@@ -72,6 +74,7 @@ and the replica asked only for certificates above its applied tick. It now asks 
 
 ## What remains
 
-- The padded sets of up to 95 ticks, 6.6 MB, must still cross the returning replica's link. In simulation 58 such ticks took 1.5 s at 40 Mbit/s.
-- Liars that fill a thin link with padded sets make that replica slow for as long as they continue.
+- The padded sets of up to 95 ticks, 6.6 MB, must still cross the returning replica's link. In simulation 58 such ticks delayed the first new batch to 1.3 s after the start at 60 Mbit/s, and to 1.95 s at 40 Mbit/s, which misses the deadline.
+- Liars that fill a thin link with padded sets make that replica slow for as long as they continue. `replica_fetches_withheld_sets_as_fast_as_its_peers_accept_them` shows that, and passes only for most draws of its delays:
+  8 seeds gave 273 to 654 ms against its 500 ms with the earlier repair, 399 to 572 ms with a request in every round, and 244 to 496 ms with nearly the final rule.
 - A set that arrives after the echo stays in memory until its tick is pruned, even if it is padded. The budget per peer and the count of ticks bound that.

@@ -11,7 +11,7 @@ use vumara_protocol::{REPLICA_COUNT, ReplicaId, ReplicaMask};
 
 impl Node {
     /// Once per round trip, asks all peers for the missing statements of the ticks that are overdue,
-    /// and one of the `live` peers for each missing set.
+    /// and half as often one of the `live` peers for each missing set.
     pub(super) fn repair_ticks(&mut self, now: Micros, live: &[ReplicaId]) {
         let hop_bound = self.clock.hop_bound;
         if now < self.cursors.repaired_at + compute_repair_interval(self.clock.measured_bound) {
@@ -35,8 +35,10 @@ impl Node {
         for set in (incomplete_ticks.iter()).flat_map(|tick| tick.iter_missing_sets()) {
             // The owner may be withholding it, and a set that is included is on 3 correct disks.
             let mut sources = live.iter().filter(|peer| **peer != set.owner);
-            let rotation = self.cursors.repair_count + set.tick as usize % 64 + set.owner.index();
-            if let Some(source) = sources.nth(rotation % sources.clone().count().max(1)) {
+            let attempt = self.cursors.repair_count + set.tick as usize % 64;
+            let index = (attempt / 2 + set.owner.index()) % sources.clone().count().max(1);
+            // A set takes longer than a round trip, so a request in every round would get it twice.
+            if let Some(source) = sources.nth(index).filter(|_| attempt % 2 == 1) {
                 source_sets[source.index()].push(set);
             }
         }

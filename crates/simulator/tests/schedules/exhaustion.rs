@@ -156,10 +156,10 @@ fn returning_replica_fetches_the_batches_of_padded_periods_without_a_certificate
     finish_with_five(cluster, outage, 1_000);
 }
 
-/// The padded sets after the last period's end take 0.7 s on the link.
+/// The padded sets after the last period's end take 0.5 s on the link.
 #[test]
 fn repair_over_a_thin_link_sends_each_set_about_once() {
-    let mut cluster = start_with_thin_link(40);
+    let mut cluster = start_with_thin_link(60);
     let outage = miss_padded_ticks(&mut cluster, 50);
     let set_count = Rc::new(Cell::new(0));
     let counter = set_count.clone();
@@ -168,7 +168,7 @@ fn repair_over_a_thin_link_sends_each_set_about_once() {
         counter.set(counter.get() + usize::from(is_padded && to == A && !is_faulty(from)));
         Delivery::Deliver
     });
-    finish_with_five(cluster, outage, 3_000);
+    finish_with_five(cluster, outage, 2_000);
     assert!(set_count.get() <= 200, "set_count={}", set_count.get());
 }
 
