@@ -13,8 +13,8 @@
 //!   of a voter undoes it. Each peer can cause that once between two complete windows.
 
 use crate::Micros;
-use crate::timing::{MAX_LATE_BOUND, MAX_RAPID_LATE_BOUND, VOTE_LIFETIME};
-use vumara_protocol::{AGREEMENT_QUORUM, ReplicaMask};
+use crate::timing::{MAX_LATE_BOUND, MAX_RAPID_LATE_BOUND};
+use vumara_protocol::{AGREEMENT_QUORUM, MATCH_QUORUM, ReplicaMask};
 
 /// The first rise adds this fraction of the measured bound, so one late set costs little.
 const FIRST_RISE_DIVISOR: Micros = 4;
@@ -64,7 +64,8 @@ pub(crate) struct LateBound {
     ignored_tick: u64,
     window: Option<Window>,
     measurements: Measurements,
-    late_echo_expires_at: Micros,
+    /// The owners whose sets had differing or late echoes, since the last window ended.
+    late_owners: ReplicaMask,
     /// `bound` after the last complete window.
     sufficient_bound: Micros,
     /// Whether a window has since failed with a `bound` that could not rise rapidly.
@@ -87,6 +88,7 @@ impl LateBound {
         if outcome.tick <= self.ignored_tick {
             return;
         }
+        self.record_late_echo(outcome.disputed_owners.difference(outcome.included_owners));
         let window = self.window.get_or_insert(Window {
             last_tick: listing_tick + 1,
             owners: ReplicaMask::ALL,
@@ -95,12 +97,10 @@ impl LateBound {
         window.owners = window.owners.intersection(outcome.included_owners);
         window.echoer_bound = window.echoer_bound.max(outcome.echoer_bound);
         if window.owners.len() < AGREEMENT_QUORUM {
-            // Abstentions and lost messages also exclude sets, and a longer wait would not help.
-            let is_rapid = !outcome
-                .disputed_owners
-                .difference(outcome.included_owners)
-                .is_empty()
-                || now < self.late_echo_expires_at;
+            // Restarts also exclude sets, and a longer wait would not help. Among ticks with 5 sets,
+            // an input is kept out only if 3 owners are.
+            let is_short = outcome.included_owners.len() < AGREEMENT_QUORUM;
+            let is_rapid = self.late_owners.len() >= if is_short { 1 } else { MATCH_QUORUM };
             self.raise_bound(now, is_rapid);
             (self.window, self.ignored_tick) = (None, listing_tick);
         } else if outcome.tick >= window.last_tick {
@@ -109,6 +109,9 @@ impl LateBound {
             self.bound = if is_needed { bound } else { 0 };
             (self.sufficient_bound, self.has_failed_at_limit) = (self.bound, false);
             (self.window, self.returned_peers) = Default::default();
+        }
+        if self.window.is_none() {
+            self.late_owners = ReplicaMask::default();
         }
     }
 
@@ -132,9 +135,9 @@ impl LateBound {
         self.bound = self.bound.max(target.max(first_bound).min(limit));
     }
 
-    /// Records that a peer's echo arrived too late for a set that lacked echoes.
-    pub(crate) fn record_late_echo(&mut self, now: Micros) {
-        self.late_echo_expires_at = now + VOTE_LIFETIME;
+    /// Records that an echo arrived too late for the sets of `owners`, which lacked echoes.
+    pub(crate) fn record_late_echo(&mut self, owners: ReplicaMask) {
+        self.late_owners = self.late_owners.union(owners);
     }
 
     /// Records `measurements`. This replica has sent its sets through `listing_tick`.

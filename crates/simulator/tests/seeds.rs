@@ -2,7 +2,8 @@
 
 use vumara_simulator::{
     EXHAUSTION_SEED_OFFSET, Effect, FIRST_AREA_SEED, FIRST_CHANGE_SEED, FIRST_SWITCH_SEED,
-    FIRST_UPGRADE_SEED, MIN_FAULTY_TICK_COUNT, interleave_seeds, run_campaign, run_seed,
+    FIRST_UNEQUAL_SEED, FIRST_UPGRADE_SEED, MIN_FAULTY_TICK_COUNT, interleave_seeds, run_campaign,
+    run_seed,
 };
 
 const CHANGE_EFFECTS: [Effect; 4] = [
@@ -85,6 +86,12 @@ fn quick_subset_with_exhaustion_passes() {
     let seeds = EXHAUSTION_SEED_OFFSET..EXHAUSTION_SEED_OFFSET + 8;
     let summary = run_campaign(seeds, 2, |_, _| {});
     assert_eq!(summary.failed_seeds, [0u64; 0]);
+}
+
+#[test]
+fn quick_subset_with_unequal_replicas_passes() {
+    let seeds = FIRST_UNEQUAL_SEED..FIRST_UNEQUAL_SEED + 16;
+    assert_eq!(run_campaign(seeds, 2, |_, _| {}).failed_seeds, [0u64; 0]);
 }
 
 #[test]

@@ -215,9 +215,7 @@ impl Node {
             let (peer, tick) = (&mut self.peers[sender], self.ticks.update_tick(tick));
             if statement.signer == sender && !tick.has_statement(&statement) {
                 peer.record_statement(&statement);
-                if tick.is_late_echo(now, &statement) {
-                    self.clock.late_bound.record_late_echo(now);
-                }
+                (self.clock.late_bound).record_late_echo(tick.find_late_owners(now, &statement));
             }
             tick.add_statement(now, sender, peer.get_hop(), statement);
         }

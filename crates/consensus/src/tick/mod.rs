@@ -368,20 +368,19 @@ impl Tick {
         self.statements.summary.disputed_owners
     }
 
-    /// Returns whether `statement` is an echo that is too late at `now` for a set that lacks echoes.
-    pub(crate) fn is_late_echo(&self, now: Micros, statement: &TickStatement) -> bool {
-        let Claim::Echo(digests) = &statement.claim else {
-            return false;
-        };
-        let is_lacking = |owner: ReplicaId| {
-            digests[owner.index()].is_some() && !self.statements.is_accepted(owner)
-        };
-        self.acceptance_deadline
-            .is_some_and(|deadline| now > deadline)
-            && ReplicaMask::of(statement.signer)
-                .complement()
-                .iter()
-                .any(is_lacking)
+    /// Returns the owners whose sets lack echoes, if `statement` echoes them too late at `now`.
+    pub(crate) fn find_late_owners(&self, now: Micros, statement: &TickStatement) -> ReplicaMask {
+        match (&statement.claim, self.acceptance_deadline) {
+            (Claim::Echo(digests), Some(deadline)) if now > deadline => {
+                let owners = ReplicaMask::of(statement.signer).complement().iter();
+                owners
+                    .filter(|owner| {
+                        digests[owner.index()].is_some() && !self.statements.is_accepted(*owner)
+                    })
+                    .collect()
+            }
+            _ => ReplicaMask::default(),
+        }
     }
 
     /// Returns the peers that have echoed this replica's set.
