@@ -7,7 +7,7 @@
 //!
 //! - Once fewer than 5 owners remain in a window, the bound rises: by a quarter, and then twofold, or
 //!   up to eightfold toward the distance of the farthest peer. That is rapid up to
-//!   [`MAX_RAPID_LATE_BOUND`] if an excluded set's echoes differ or are late, and otherwise slow.
+//!   [`MAX_RAPID_LATE_BOUND`] if the echoes of 3 owners differ or are late, and otherwise slow.
 //! - After a complete window it halves, down to the distance of the peers that notarized the own sets.
 //! - Liars can raise it during an outage. So once the rapid rise has ended without success, the return
 //!   of a voter undoes it. Each peer can cause that once between two complete windows.
@@ -97,11 +97,9 @@ impl LateBound {
         window.owners = window.owners.intersection(outcome.included_owners);
         window.echoer_bound = window.echoer_bound.max(outcome.echoer_bound);
         if window.owners.len() < AGREEMENT_QUORUM {
-            // Restarts also exclude sets, and a longer wait would not help. Among ticks with 5 sets,
-            // an input is kept out only if 3 owners are.
-            let is_short = outcome.included_owners.len() < AGREEMENT_QUORUM;
-            let is_rapid = self.late_owners.len() >= if is_short { 1 } else { MATCH_QUORUM };
-            self.raise_bound(now, is_rapid);
+            // Restarts also exclude sets, and a longer wait would not help. An input is kept out
+            // only if 3 correct owners are.
+            self.raise_bound(now, self.late_owners.len() >= MATCH_QUORUM);
             (self.window, self.ignored_tick) = (None, listing_tick);
         } else if outcome.tick >= window.last_tick {
             let bound = window.echoer_bound.clamp(self.bound / 2, self.bound);
