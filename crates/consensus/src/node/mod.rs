@@ -87,6 +87,8 @@ struct Cursors {
     /// The highest hop bound that a timer of a tick may be based on.
     timer_hop_bound: Micros,
     repair_count: usize,
+    /// By peer, how many of its repair messages were answered.
+    served_repair_counts: [usize; REPLICA_COUNT],
     split_tick_count: u64,
 }
 

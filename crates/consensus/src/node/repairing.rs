@@ -7,7 +7,7 @@ use crate::message::{MAX_STATEMENTS_PER_MESSAGE, Message, RepairRequest, SetId};
 use crate::outbox::Outbox;
 use crate::tick::Tick;
 use crate::timing::{TICKS_IN_FLIGHT, WINDOW_TICKS, compute_repair_interval};
-use vumara_protocol::{REPLICA_COUNT, ReplicaId, ReplicaMask};
+use vumara_protocol::{MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
 impl Node {
     /// Once per round trip, asks all peers for the missing statements of the ticks that are overdue,
@@ -74,11 +74,15 @@ impl Node {
         require(is_within_limits, "an oversized repair request")?;
         // All peers get these requests. Each begins elsewhere, so that their windows cover different ticks.
         let first_index = requests.len() * self.identity.replica.index() / REPLICA_COUNT;
+        // Each sends its own statements, and the same ones of others only in turn.
+        let round = &mut self.cursors.served_repair_counts[sender.index()];
+        *round += 1;
+        let is_relay = (*round + self.identity.replica.index()).is_multiple_of(MATCH_QUORUM);
         let (earlier, later) = requests.split_at(first_index);
         for request in later.iter().chain(earlier) {
             self.serve_within_window(now, sender, |node| {
                 node.serve_tick(now, sender, request.tick, |tick, outbox| {
-                    tick.serve_repair(sender, request, outbox)
+                    tick.serve_repair(sender, request, is_relay, outbox)
                 })
             });
         }

@@ -229,11 +229,12 @@ impl Tick {
         }
     }
 
-    /// Sends `peer` what it lacks according to `request`.
+    /// Sends `peer` what it lacks according to `request`, and only with `is_relay` what others have signed.
     pub(crate) fn serve_repair(
         &self,
         peer: ReplicaId,
         request: &RepairRequest,
+        is_relay: bool,
         outbox: &mut Outbox,
     ) {
         let recipient = ReplicaMask::of(peer);
@@ -256,6 +257,7 @@ impl Tick {
             {
                 true
             }
+            _ if held.signer != self.own && !is_relay => false,
             _ => !request.held_statements.contains(&get_statement_id(held)),
         });
     }
