@@ -3,6 +3,7 @@
 use crate::Micros;
 use crate::live_votes::{LiveVotes, VoteId, compute_vote_id};
 use crate::timing::SERVING_GRACE;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use vumara_protocol::{
@@ -142,8 +143,13 @@ impl Checkpoints {
         batches.next_if(|batch| batch.height >= self.stable_height);
         let logged = self.stable_votes.first().map(|vote| vote.checkpoint.batch);
         // Replicas that cannot save every checkpoint prefer the lowest digest, so that one stays.
-        let dropped = (batches.filter(|batch| Some(*batch) != logged))
-            .max_by_key(|batch| (batch.height < self.stable_height, batch.digest))?;
+        let dropped = (batches.filter(|batch| Some(*batch) != logged)).max_by_key(|batch| {
+            (
+                batch.height < self.stable_height,
+                batch.digest,
+                Reverse(batch.height),
+            )
+        })?;
         self.images.remove(&dropped.height).map(|_| dropped.height)
     }
 
