@@ -67,7 +67,7 @@ fn quick_subset_with_switches_passes() {
 
 #[test]
 fn quick_subset_with_areas_passes() {
-    let summary = run_campaign(FIRST_AREA_SEED..FIRST_AREA_SEED + 6, 2, |_, _| {});
+    let summary = run_campaign(FIRST_AREA_SEED..FIRST_AREA_SEED + 10, 2, |_, _| {});
     assert_eq!(summary.failed_seeds, [0u64; 0]);
     let uncovered = summary.list_uncovered_effects();
     assert!(!AREA_EFFECTS.iter().any(|it| uncovered.contains(it)));

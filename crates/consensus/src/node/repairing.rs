@@ -34,7 +34,12 @@ impl Node {
         let mut source_sets: [Vec<SetId>; REPLICA_COUNT] = Default::default();
         for set in (incomplete_ticks.iter()).flat_map(|tick| tick.iter_missing_sets()) {
             // The owner may be withholding it, and a set that is included is on 3 correct disks.
-            let mut sources = live.iter().filter(|peer| **peer != set.owner);
+            // Before that, the owner's may be the only one.
+            let is_decided =
+                (self.ticks.get_tick(set.tick)).is_some_and(|tick| tick.has_decision(set.owner));
+            let mut sources = live
+                .iter()
+                .filter(|peer| **peer != set.owner || !is_decided);
             let attempt = self.cursors.repair_count + set.tick as usize % 64;
             let index = (attempt / 2 + set.owner.index()) % sources.clone().count().max(1);
             // A set takes longer than a round trip, so a request in every round would get it twice.

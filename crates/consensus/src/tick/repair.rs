@@ -215,6 +215,10 @@ impl Tick {
         })
     }
 
+    pub(crate) fn has_decision(&self, owner: ReplicaId) -> bool {
+        self.statements.summary.decided_owners.contains(owner)
+    }
+
     /// Describes what this replica holds.
     pub(crate) fn create_repair_request(&self) -> RepairRequest {
         let awaits_sets = !self.echo_senders.contains(self.own) && self.sets.get_start().is_none();
