@@ -47,6 +47,8 @@ Wrong guesses, each shown by an existing test or a new seed:
 - **Every short window doubles it.** The 128 abstained ticks after a disk stall then took over 1 s. Only differing or late echoes make the rise rapid.
 - **The first rise is a quarter, whatever the bound.** From a measured 256 ms it stayed at 320 ms after the delay had ended.
 - **A budget alone stops abstentions in advance.** At 32 ticks a second it was over half of a distant cluster's rate, and waits reached 1 s.
+- **Doubling is harmless.** With lost packets and padded sets, the mean of 12 longest waits was 451 ms, against 431 ms for 1.5 and 433 ms in 0.4.0.
+- **Any failed window may raise it rapidly.** Rolling restarts then reached 100 ms. It now needs 3 owners with differing or late echoes.
 - **Vote no at once after 3 yes votes in the ballot before.** That raised the traffic under attack to 9 times the normal. Only a distant replica now joins 3 no votes.
 
 ## What a peer can move

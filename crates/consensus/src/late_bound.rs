@@ -5,7 +5,7 @@
 //! owner lists all of its waiting inputs in it. If the same 5 owners are included throughout, 3 of
 //! them are correct, and those inputs are ordered. While the bound holds, that is always so.
 //!
-//! - Once fewer than 5 owners remain in a window, the bound rises: by a quarter, and then twofold, or
+//! - Once fewer than 5 owners remain in a window, the bound rises: by a quarter, and then by half, or
 //!   up to eightfold toward the distance of the farthest peer. That is rapid up to
 //!   [`MAX_RAPID_LATE_BOUND`] if the echoes of 3 owners differ or are late, and otherwise slow.
 //! - After a complete window it halves, down to the distance of the peers that notarized the own sets.
@@ -124,10 +124,7 @@ impl LateBound {
             self.raised_at = now;
         }
         self.has_failed_at_limit |= self.bound >= rapid_limit;
-        let target = match farthest_bound >= self.bound * 3 / 2 {
-            true => farthest_bound.min(MAX_RISE_FACTOR * self.bound),
-            false => 2 * self.bound,
-        };
+        let target = farthest_bound.clamp(self.bound * 3 / 2, MAX_RISE_FACTOR * self.bound);
         let limit = (now.saturating_sub(self.raised_at) / SLOW_RISE_DIVISOR)
             .clamp(rapid_limit, MAX_LATE_BOUND);
         self.bound = self.bound.max(target.max(first_bound).min(limit));

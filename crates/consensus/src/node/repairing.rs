@@ -79,10 +79,11 @@ impl Node {
         require(is_within_limits, "an oversized repair request")?;
         // All peers get these requests. Each begins elsewhere, so that their windows cover different ticks.
         let first_index = requests.len() * self.identity.replica.index() / REPLICA_COUNT;
-        // Each sends its own statements, and the same ones of others only in turn.
+        // Each sends its own statements. For many ticks, it sends the same ones of others only in turn.
         let round = &mut self.cursors.served_repair_counts[sender.index()];
         *round += 1;
-        let is_relay = (*round + self.identity.replica.index()).is_multiple_of(MATCH_QUORUM);
+        let is_relay = requests.len() as u64 <= TICKS_IN_FLIGHT / 2
+            || (*round + self.identity.replica.index()).is_multiple_of(MATCH_QUORUM);
         let (earlier, later) = requests.split_at(first_index);
         for request in later.iter().chain(earlier) {
             self.serve_within_window(now, sender, |node| {

@@ -97,10 +97,7 @@ fn replica_whose_base_cannot_rise_drops_old_ticks() {
             echo_senders: ReplicaMask::default(),
             held_statements: Vec::new(),
         };
-        // B relays the statements of others in every third response.
-        for _ in 0..3 {
-            (cluster.simulation).inject_message(X, B, Message::Repair(vec![request.clone()]));
-        }
+        (cluster.simulation).inject_message(X, B, Message::Repair(vec![request]));
         cluster.run_for_ms(10);
         let ticks = (cluster.log).select_all(|from, _, it| get_tick(it).filter(|_| from == B));
         assert_eq!(ticks.contains(&tick), is_held);
