@@ -85,9 +85,10 @@ fn quick_subset_with_upgrades_passes() {
     assert!(!UPGRADE_EFFECTS[..3].iter().any(|it| uncovered.contains(it)));
 }
 
+/// In the seed at offset 14, the logs reach their limit.
 #[test]
 fn quick_subset_with_exhaustion_passes() {
-    let seeds = EXHAUSTION_SEED_OFFSET..EXHAUSTION_SEED_OFFSET + 8;
+    let seeds = EXHAUSTION_SEED_OFFSET + 8..EXHAUSTION_SEED_OFFSET + 16;
     let summary = run_campaign(seeds, 2, |_, _| {});
     assert_eq!(summary.failed_seeds, [0u64; 0]);
 }

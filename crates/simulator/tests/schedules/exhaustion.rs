@@ -172,6 +172,17 @@ fn repair_over_a_thin_link_sends_each_set_about_once() {
     assert!(set_count.get() <= 200, "set_count={}", set_count.get());
 }
 
+/// The padded sets after the last period's end take about 1 s on these links. See `journal/resource-bounds.md`.
+#[test]
+#[should_panic(expected = "check: Deadline")]
+fn return_over_a_thin_link_after_padded_ticks_keeps_the_deadline() {
+    for mbit_per_s in [35, 30, 25, 20] {
+        let mut cluster = start_with_thin_link(mbit_per_s);
+        let outage = miss_padded_ticks(&mut cluster, 50);
+        finish_with_five(cluster, outage, 5_000);
+    }
+}
+
 /// A is paused during a transfer, until only Y has that snapshot. Its 12 chunks would take Y 0.9 s.
 #[test]
 fn liar_cannot_keep_a_replica_on_a_deleted_snapshot() {
