@@ -197,3 +197,22 @@ fn device_that_reaches_3_replicas_is_served_while_liars_exclude_their_sets() {
         cluster.finish_within(300);
     }
 }
+
+/// B to E echo the set of A, and lose power before their votes are synced. The first copies that
+/// they request are lost, and the yes of A prevents a rejection.
+#[test]
+fn set_that_only_its_owner_holds_is_requested_again() {
+    let mut cluster = Cluster::start_scripted(create_config());
+    cluster.stop_replicas(&[X, Y]);
+    cluster.run_for_ms(500);
+    let stall = cluster.slow_down_disks(&[B, C, D, E], 1_000);
+    cluster.run_for_ms(100);
+    cluster.simulation.end_fault(stall);
+    cluster.set_filter(&[A], |from, _, message| {
+        drop_if(from == A && matches!(message, Message::Set(_)))
+    });
+    cluster.restart_replicas(&[B, C, D, E]);
+    cluster.run_for_ms(1_000);
+    cluster.clear_filter();
+    cluster.finish_recovery_within(500);
+}
