@@ -51,6 +51,18 @@ Wrong guesses, each shown by an existing test or a new seed:
 - **Any failed window may raise it rapidly.** Rolling restarts then reached 100 ms. It now needs 3 owners with differing or late echoes.
 - **Vote no at once after 3 yes votes in the ballot before.** That raised the traffic under attack to 9 times the normal. Only a distant replica now joins 3 no votes.
 
+## Cost
+
+Longest waits of 12 seeds in the simulator's virtual time, in ms:
+
+| Case | 0.4.0 | Now |
+|---|---|---|
+| Best known attack: one site; four sites; 20 ms syncs; 150 ms round trip | 28; 102; 177; 548 | 28; 102; 177; 548 |
+| Padded sets that one replica must fetch, with lost packets: mean; highest | 433; 680 | 461; 889 |
+| A new cluster on links of 12 Mbit/s: mean; highest | 788; 967 | 632; 1,171 |
+
+A start on thin links was saturated by repairs, since all 6 peers sent the same statements in every round. For more than 5 ticks, each now relays in every third round.
+
 ## What a peer can move
 
 [resource-bounds](resource-bounds.md) has stored bytes, repairs and transfers. *Ranked* means between the values of correct replicas. "In an outage" means while fewer than 5 correct replicas are linked.
@@ -74,11 +86,10 @@ Wrong guesses, each shown by an existing test or a new seed:
 | Unverified statements | Each sender | Per tick 24 votes and 2 echoes; 256 and 35 during a step | 1 s |
 | Verified statements | Only with correct signers in a quorum | Per signer 14 echoes, and 14 votes per ballot | Pruned |
 | Failed verifications | Each sender | One batch of 32 and its statements singly, per 100 ms | 100 ms |
-| Steps of ticks | Each sender | 12 µs of its eighth of a core per message | At once |
+| Steps of ticks | Each sender | Its eighth of a core, at 12 µs or more per message. Messages of 35 distinct echoes cost about 2.5 times their charge, by calculation. | At once |
 | A correct peer's set budget | Nobody: a replica requests one digest per owner before a notarization | | |
 | Set size, admission, shedding | Ranked | See `set_sizes.rs` and `lister.rs` | 128 ticks; one heartbeat |
 | Ticks to a key's activation or an upgrade | Liars slow them as any tick. They could shorten them to 3 s by abstaining. | 2,048 ticks of at least 2 ms, less 128 | |
 | Rejoin | Liars delay the nonce as any input, or make a starting replica resume instead | The wait, and 32 ticks | |
 | Attempts before the first batch on data of version 1 | A faulty fifth voter | 14 a year per set of voters | Other voters have their own |
 | Equivocation proofs | The liar itself | One per replica and key | Key replacement |
-
