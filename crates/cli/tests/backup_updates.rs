@@ -238,6 +238,31 @@ fn a_saved_audit_log_is_only_extended() {
 }
 
 #[test]
+fn a_damaged_segment_withholds_no_later_one() {
+    let cluster = create_observed_cluster();
+    let (root, backup) = (&cluster.directory.0, "backup observer --output saved");
+    record_segments(&cluster, 1, 1);
+    expect_success(root, backup);
+    let saved = restore_files(root);
+    let log = root.join("observer/audit");
+    let mut segments = list_segments(&log).unwrap();
+    record_segments(&cluster, segments.len() + 1, 1);
+    let damaged = segments.pop().unwrap().path;
+    edit_bytes(&damaged, |bytes| {
+        let index = bytes.len() / 2;
+        bytes[index] ^= 1;
+    });
+    let newest = list_segments(&log).unwrap().pop().unwrap().path;
+
+    assert_eq!(run_line(root, backup).status.code(), Some(1));
+    let restored = restore_files(root);
+    let [damaged, newest] =
+        [&damaged, &newest].map(|path| path.strip_prefix(root.join("observer")).unwrap());
+    assert!(restored[damaged] == saved[damaged]);
+    assert!(restored.contains_key(newest));
+}
+
+#[test]
 fn a_segment_that_is_closed_during_the_backup_is_copied_again() {
     let cluster = create_observed_cluster();
     let root = &cluster.directory.0;

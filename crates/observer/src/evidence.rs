@@ -66,7 +66,7 @@ pub(crate) fn verify_finalization(cluster: &Cluster, certificate: &Certificate) 
 }
 
 /// A checkpoint with the signatures of 3 replicas. The epoch's genesis has none.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct CertifiedCheckpoint {
     /// Names a snapshot.
     pub checkpoint: Checkpoint,

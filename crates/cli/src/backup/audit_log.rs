@@ -99,8 +99,8 @@ impl Update<'_> {
         Ok((file, span))
     }
 
-    /// Returns whether the backup now has the content of `source`. It has that of the source's
-    /// segment `last_saved_name`, so a gap after that one is the log's own.
+    /// Returns whether the backup now has a copy of `source`, which is an earlier one if `source` is
+    /// damaged. It has one of `last_saved_name`, so a gap after that segment shows no other log.
     fn add_segment(
         &mut self,
         cluster: &ClusterConfig,
@@ -119,10 +119,10 @@ impl Update<'_> {
                 Ok(true) => {}
                 Err(error) if !is_foreign => {
                     // Its intact records are better than none, but not than a saved copy.
-                    let is_saved = saved.is_some();
+                    let is_same_segment = saved.map(|saved| self.has_header_of(source, saved));
                     self.report_source(&source.path, &error);
-                    if is_saved {
-                        return Ok(false);
+                    if let Some(is_same_segment) = is_same_segment {
+                        return Ok(is_same_segment);
                     }
                 }
                 _ => bail!(
@@ -134,6 +134,15 @@ impl Update<'_> {
         }
         self.files.insert(name, entry);
         Ok(true)
+    }
+
+    fn has_header_of(&self, source: &SegmentFile, saved: &Entry) -> bool {
+        let read_header = |file: &SegmentFile| Some(SegmentHeader::read(file).ok()?.0);
+        let saved = SegmentFile {
+            path: self.store.get_object_path(saved.digest),
+            ..*source
+        };
+        read_header(source).is_some_and(|header| read_header(&saved) == Some(header))
     }
 
     /// Compares `entry` with the intact ones of the saved `name` and its neighbours. Fails if it is damaged.

@@ -13,7 +13,7 @@ use crate::keys::ReplicaKeys;
 use crate::{CertifiedCheckpoint, FinalRun};
 
 /// The first record of a segment. Every field is signed, or must equal the cluster file's.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct SegmentHeader {
     /// As in the cluster file.
     pub cluster_id: ClusterId,
