@@ -388,6 +388,43 @@ fn added_devices_start_from_the_original_cluster_file() {
 }
 
 #[test]
+#[should_panic(expected = "the overrun into the added block has not ended the permission")]
+fn overrun_into_a_block_that_a_change_has_added_ends_the_permission() {
+    let fixture = Fixture::new(30_000, 60_000);
+    let [layout, longer_layout] = [BLOCK_COUNT, BLOCK_COUNT + 1].map(Layout::straight_line);
+    let keys = fixture.derive_keys(BLOCK_COUNT, 0);
+    let mut train = TrainClient::connect(&fixture.service, &layout, keys, TIMEOUT).unwrap();
+    let last_block = BlockId(BLOCK_COUNT - 1);
+    let [last, added] = [last_block.0, BLOCK_COUNT].map(|block| SegmentId(2 * block));
+    let mut sensors = fixture.create_sensors(&[last_block.0]);
+    sensors.set_state(last_block, Occupied).unwrap();
+    sensors.wait_until_acknowledged(TIMEOUT).unwrap();
+    let path = vec![last];
+    (train.send_request(&Request::Register { path: path.clone() }, TIMEOUT)).unwrap();
+    let config = &fixture.cluster.config;
+    let change = config.prepare_change(&layout, &longer_layout).unwrap();
+    let mut dispatchers = [0, 1].map(|index| fixture.connect_dispatcher(index));
+    for dispatcher in &mut dispatchers {
+        dispatcher.propose_change(&change, TIMEOUT).unwrap();
+    }
+    dispatchers[1].wait_for_change(TIMEOUT).unwrap();
+
+    let (request, start) = (Request::Move { path, marks: 1 }, Instant::now());
+    loop {
+        train.send_request(&request, TIMEOUT).unwrap();
+        let blocks = train.get_permitted_blocks(|it| it == last || it == added);
+        // A permission that is still valid excludes a lapse as the cause of empty `blocks`.
+        if !train.get_permitted_blocks(|it| it == last).is_empty() {
+            return assert!(
+                blocks.is_empty(),
+                "the overrun into the added block has not ended the permission"
+            );
+        }
+        assert!(start.elapsed() < TIMEOUT, "the train has no permission");
+    }
+}
+
+#[test]
 fn gateway_with_a_retired_sensor_still_waits_for_its_other_sensors() {
     let fixture = Fixture::new(2_000, 8_000);
     let (live, retired) = (BlockId(0), BlockId(BLOCK_COUNT - 1));

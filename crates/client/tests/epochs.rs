@@ -6,17 +6,20 @@ use std::fs;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::Arc;
 
 use support::*;
 use vumara_authority::{
-    Command, Encoding, Parameters, RestrictionId, SensorState, SwitchCommand, SwitchDetection,
-    SwitchReply, TrainId, TrainReply,
+    Command, Encoding, Parameters, Request, RestrictionId, SegmentId, SensorState, SwitchCommand,
+    SwitchDetection, SwitchReply, TrainId, TrainReply,
 };
 use vumara_change::{Amendment, Link, ReplicaAddresses, SignedLink};
 use vumara_client::{
-    Client, ConnectionError, DeviceHandle, Endpoint, Event, GroupId, LinkStore, SessionStatus,
+    Client, ConnectionError, DeviceHandle, Endpoint, Event, GroupId, LinkStore, NetworkClient,
+    NetworkRequest, SessionStatus,
 };
 use vumara_config::{ClusterConfig, ReplicaEntry};
+use vumara_layout::{Area, AreaId, Layout, Network};
 use vumara_protocol::frame::{LinkFrame, RecoveryPart};
 use vumara_protocol::*;
 
@@ -488,4 +491,102 @@ fn a_device_whose_key_the_new_epoch_lacks_does_not_disturb_its_gateway() {
     ));
     let statuses = mock.client.get_replica_statuses();
     assert!((statuses.iter()).all(|it| it.device_without_key == Some(DeviceId(1))));
+}
+
+/// A network client with two areas, whose clients the mocks drive.
+struct MockNetwork {
+    client: NetworkClient,
+    mocks: [MockCluster; 2],
+    now: u64,
+}
+
+impl MockNetwork {
+    fn new() -> Self {
+        let create_mock = |index| MockCluster::without_group(ROSTER, ClusterId([index; 16]));
+        let areas = [0, 1].map(|index| Area {
+            name: format!("area-{index}"),
+            cluster_id: [index; 16],
+            layout: Arc::new(Layout::straight_line(2)),
+        });
+        let clients = [0, 1].map(|it| (create_mock(it).client, std::array::from_fn(get_address)));
+        let mocks = [0, 1].map(create_mock);
+        Self {
+            client: NetworkClient::new(Network::new(areas.into()).unwrap(), clients.into()),
+            now: mocks[0].now,
+            mocks,
+        }
+    }
+
+    /// Calls `drive` with the client of `area` in its mock, and then handles that client's events.
+    fn drive_area<T>(&mut self, area: u32, drive: impl FnOnce(&mut MockCluster) -> T) -> T {
+        let mock = &mut self.mocks[area as usize];
+        let client = self.client.get_area_client_mut(AreaId(area));
+        std::mem::swap(&mut mock.client, client);
+        mock.now = self.now;
+        mock.run_for(0);
+        let result = drive(mock);
+        self.now = mock.now;
+        std::mem::swap(&mut mock.client, client);
+        self.client.handle_timeout(self.now);
+        result
+    }
+}
+
+/// A train starts in area 1, and holds `old_segments` in the cut-off epoch of area 0. Returns whether
+/// it releases the block that it holds in the recovered epoch, once it can reach that.
+fn is_recovered_block_released(old_segments: &[u32]) -> bool {
+    let mut network = MockNetwork::new();
+    let group = network.client.add_group();
+    let keys = [0, 1].map(|area| (AreaId(area), derive_keys(ROSTER.sensor_count, 0)));
+    let train = (network.client.add_train(network.now, group, keys.into())).unwrap();
+    for (area, segments) in [(0, old_segments), (1, &[0])] {
+        network.drive_area(area, |mock| {
+            mock.state_session(0);
+            mock.answer_last_input(&create_description(segments));
+        });
+    }
+    let path = vec![(AreaId(1), SegmentId(0)).into()];
+    let request = NetworkRequest::Move { path, marks: 1 };
+    let tickets = network.client.send_request(network.now, train, &request);
+    for (area, _) in tickets.unwrap() {
+        let reply = create_grant([&[][..], &[0]][area.index()]);
+        network.drive_area(area.0, |mock| mock.answer_last_input(&reply));
+    }
+    assert!(!network.client.get_planner(train).needs_area(AreaId(0)));
+
+    let epoch = network.drive_area(0, |mock| {
+        let config = create_config(mock, NEW_EPOCH, 0);
+        (mock.cluster, mock.hello_epochs) = (config.to_cluster(), [NEW_EPOCH; REPLICA_COUNT]);
+        mock.statements = std::array::from_fn(|_| Some(sign_manifest(&config)));
+        (0..REPLICA_COUNT).for_each(|index| restart_replica(mock, index));
+        for _ in 0..3_000 {
+            if mock.client.get_cluster().epoch == EPOCH {
+                mock.run_for(100 * MS);
+            }
+        }
+        mock.client.get_cluster().epoch
+    });
+    if epoch != NEW_EPOCH {
+        return false;
+    }
+    network.drive_area(0, |mock| {
+        mock.run_for(1_000 * MS);
+        mock.answer_last_input(&create_description(&[0]));
+    });
+    let input = network.drive_area(0, MockCluster::get_last_input);
+    input.header.kind == InputKind::Request
+        && Request::decode(input.payload())
+            .unwrap()
+            .get_path()
+            .is_empty()
+}
+
+#[test]
+#[should_panic(expected = "the restarted train keeps its block in the recovered epoch")]
+fn train_that_restarts_in_a_cut_off_epoch_releases_its_block_in_the_recovered_one() {
+    assert!(is_recovered_block_released(&[0]));
+    assert!(
+        is_recovered_block_released(&[]),
+        "the restarted train keeps its block in the recovered epoch"
+    );
 }

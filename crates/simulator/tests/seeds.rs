@@ -186,7 +186,7 @@ fn seed_with_a_moving_switch_in_a_retired_block_permits_no_train() {
 }
 
 /// A restarted train has sent an area no request, so it never checks whether that has a newer epoch.
-/// That is not fixed, but this seed no longer reaches it.
+/// This seed no longer reaches that bug. `client/tests/epochs.rs` has its expected failure.
 #[test]
 fn seed_with_a_restart_in_a_cut_off_epoch_strands_no_block() {
     assert_eq!(run_seed(9_200_000_019).violations, []);

@@ -153,3 +153,6 @@ impl Arguments {
         })
     }
 }
+
+#[cfg(test)]
+mod tests;

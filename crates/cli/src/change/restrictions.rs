@@ -127,25 +127,30 @@ mod tests {
 
     use super::*;
 
+    fn describe_stop(id: u32, serial_number: u32) -> RestrictionDetails {
+        RestrictionDetails {
+            summary: RestrictionSummary {
+                id: RestrictionId(id),
+                owner: DispatcherId(0),
+                kind: RestrictionKind::StopBlocks,
+                block_count: 1,
+                is_in_force: true,
+            },
+            serial: format!("0.{serial_number}").parse().unwrap(),
+            reason: String::new(),
+        }
+    }
+
     #[test]
     fn scan_finds_a_restriction_that_is_imposed_or_replaced_meanwhile() {
         // By identifier, the serial's number and the block.
         let mut stops = BTreeMap::from([(2, (0, 0)), (3, (1, 0))]);
-        let summarize = |id| RestrictionSummary {
-            id: RestrictionId(id),
-            owner: DispatcherId(0),
-            kind: RestrictionKind::StopBlocks,
-            block_count: 1,
-            is_in_force: true,
-        };
         let mut shown_ids = Vec::new();
         let send_query = |query| {
             let Command::ShowRestriction { id } = query else {
-                let entries = stops.iter().map(|(&id, (number, _))| RestrictionDetails {
-                    summary: summarize(id),
-                    serial: format!("0.{number}").parse().unwrap(),
-                    reason: String::new(),
-                });
+                let entries = stops
+                    .iter()
+                    .map(|(&id, &(number, _))| describe_stop(id, number));
                 let (entries, next_id) = (entries.collect(), None);
                 return Ok(CommandReply::RestrictionDetails { entries, next_id });
             };
@@ -155,7 +160,7 @@ mod tests {
             }
             let blocks = vec![BlockId(stops[&id.0].1)];
             Ok(CommandReply::Restriction {
-                summary: summarize(id.0),
+                summary: describe_stop(id.0, 0).summary,
                 restriction: Restriction::StopBlocks { blocks },
             })
         };
@@ -165,5 +170,39 @@ mod tests {
             [1, 2].map(|id| (RestrictionId(id), vec![BlockId(5)]))
         );
         assert_eq!(shown_ids, [2, 3, 1, 2]);
+    }
+
+    #[test]
+    #[should_panic(expected = "the scan has succeeded without the stop on the removed block")]
+    fn scan_does_not_omit_a_restriction_that_is_imposed_during_its_last_pass() {
+        // Each pass finds one more stop. Only the one after the last listing is on the removed block.
+        let (removed_block, last_id) = (BlockId(5), MAX_PASS_COUNT as u32);
+        let mut stop_count = 1;
+        let send_query = |query| {
+            let Command::ShowRestriction { id } = query else {
+                let entries = (0..stop_count).map(|id| describe_stop(id, id)).collect();
+                let next_id = None;
+                return Ok(CommandReply::RestrictionDetails { entries, next_id });
+            };
+            stop_count = (stop_count + 1).min(last_id + 1);
+            let blocks = vec![if id.0 == last_id {
+                removed_block
+            } else {
+                BlockId(0)
+            }];
+            Ok(CommandReply::Restriction {
+                summary: describe_stop(id.0, 0).summary,
+                restriction: Restriction::StopBlocks { blocks },
+            })
+        };
+        let result = scan_restrictions(&[removed_block].into(), send_query);
+        assert_eq!(stop_count, last_id + 1);
+        if let Ok(found) = result {
+            assert_eq!(
+                found,
+                [(RestrictionId(last_id), vec![removed_block])],
+                "the scan has succeeded without the stop on the removed block"
+            );
+        }
     }
 }

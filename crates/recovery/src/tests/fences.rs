@@ -102,6 +102,19 @@ fn a_raise_that_no_input_shows_is_in_the_key_records() {
 }
 
 #[test]
+#[should_panic(expected = "the unconfirmed raise has lengthened the fence")]
+fn a_raise_that_nobody_confirms_does_not_lengthen_the_fence() {
+    let fixture = Fixture::create();
+    record_fence_duration(&fixture.cluster.config, &fixture.raise_parameters(), None).unwrap();
+    let survivors = fixture.write_survivors::<4>("survivor", &fixture.list_records(1..=4));
+    let report = fixture.recover_from(&survivors.each_ref(), true).unwrap();
+    assert_eq!(
+        report.fence_duration_ms, DEFAULT_FENCE_MS,
+        "the unconfirmed raise has lengthened the fence"
+    );
+}
+
+#[test]
 fn an_unsigned_link_does_not_lengthen_the_fence() {
     let fixture = Fixture::create();
     let link = fixture.publish_raise().published_changes()[0]

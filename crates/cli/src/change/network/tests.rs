@@ -1,0 +1,98 @@
+//! Expected failure: the steps of `change confirm` in two areas, interleaved in one thread.
+
+#[path = "../../../../client/tests/support/replicas.rs"]
+mod replicas;
+
+use std::fs;
+use std::path::Path;
+
+use serde_json::json;
+use vumara_authority::Parameters;
+
+use self::replicas::LocalCluster;
+use super::*;
+use crate::change::confirm_change;
+use crate::console::Status;
+
+/// Returns a layout with one unconnected block for each of `numbers`, which sets its name and position.
+fn create_layout(directory: &Path, numbers: &[u32]) -> Layout {
+    let boundaries = numbers.iter().flat_map(|number| {
+        [0, 100]
+            .map(|x_m| json!({"name": format!("n{number}-{x_m}"), "x_m": x_m, "y_m": 100 * number}))
+    });
+    let blocks = numbers.iter().map(|number| {
+        let link = [0, 100].map(|x_m| format!("n{number}-{x_m}"));
+        json!({"name": format!("B{number}"), "length_m": 100, "links": [link]})
+    });
+    let (boundaries, blocks) = (Vec::from_iter(boundaries), Vec::from_iter(blocks));
+    let layout = json!({"format": "vumara-layout", "version": 1, "boundaries": boundaries, "blocks": blocks});
+    let file = directory.join("layout.json");
+    fs::write(&file, layout.to_string()).unwrap();
+    Layout::load(&file).unwrap()
+}
+
+#[test]
+#[should_panic(expected = "both areas have added block B2")]
+fn two_areas_that_confirm_at_once_do_not_both_add_the_same_track() {
+    let directory = tempfile::tempdir().unwrap();
+    let parameters = Parameters {
+        confirmation_window_ms: 3_600_000,
+        ..Parameters::default()
+    };
+    let mut listing = "format_version = 1\n".to_owned();
+    let areas = [0, 1].map(|number| {
+        let [layout, next_layout] =
+            [&[number][..], &[number, 2]].map(|it| create_layout(directory.path(), it));
+        let mut cluster = LocalCluster::create(layout.clone(), 1, parameters);
+        cluster.start_replicas();
+        listing += &format!(
+            "[[areas]]\nname = 'area-{number}'\ncluster_id = '{}'\ncluster_file = '{}'\n",
+            cluster.config.cluster_id,
+            cluster.directory.0.display()
+        );
+        let change = cluster
+            .config
+            .prepare_change(&layout, &next_layout)
+            .unwrap();
+        (cluster, change)
+    });
+    let network_file = directory.path().join("network.toml");
+    fs::write(&network_file, listing).unwrap();
+    let arguments = Arguments {
+        network: Some(network_file),
+        neighbour_layout: Vec::new(),
+    };
+
+    let mut applied_count = 0;
+    for dispatcher in 0..2 {
+        let console_arguments = ConsoleArguments {
+            dispatcher: Some(dispatcher),
+            keys: None,
+            timeout_s: 120,
+        };
+        // Both consoles finish their checks before either uploads its change.
+        let accepted = Vec::from_iter(areas.iter().filter(|(cluster, change)| {
+            (arguments.update_other_areas(&cluster.config, change, &console_arguments)).unwrap();
+            arguments.check_change(&cluster.config, change).is_ok()
+        }));
+        for (cluster, change) in accepted {
+            let mut config = cluster.config.clone();
+            let mut console = console_arguments.connect(&mut config).unwrap();
+            let status = confirm_change(&mut console, &mut config, change).unwrap();
+            applied_count += usize::from(status == Status::Applied);
+        }
+    }
+    if applied_count == 2 {
+        let config = &areas[0].0.config;
+        let layout = ClusterConfig::load(&config.path)
+            .unwrap()
+            .load_layout()
+            .unwrap();
+        let error = arguments.check_layout(config, layout, 0).unwrap_err();
+        assert!(
+            format!("{error:#}").contains(r#"block "B2" is in areas"#),
+            "{error:#}"
+        );
+    }
+    assert!(applied_count < 2, "both areas have added block B2");
+}

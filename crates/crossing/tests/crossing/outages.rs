@@ -1,0 +1,60 @@
+//! Expected failures: a train that spans a border while one of its areas does not answer.
+
+use vumara_authority::{BlockId, Command, Restriction, RestrictionId};
+
+use crate::scripts::{run_move, start_line};
+use crate::world::{LIFETIME_MS, World};
+
+/// Returns a line on which train 0 occupies block 1 in area 0 and block 2 in area 1.
+fn start_train_across_border() -> World {
+    let mut world = start_line(&[0, 0, 1, 1, 1]);
+    assert_eq!(run_move(&mut world, 0, 0..=1, 0..=4, u64::MAX), 4);
+    assert_eq!(run_move(&mut world, 0, 1..=3, 1..=4, u64::MAX), 3);
+    world
+}
+
+/// Stops the rear's block, and returns the number of permitted blocks two lifetimes later.
+fn count_permitted_after_rear_stop(is_link_lost: bool) -> usize {
+    let mut world = start_train_across_border();
+    // Such an area exchanges nothing with trains, and still executes commands.
+    world.areas[0].dead_until_ms = if is_link_lost { u64::MAX } else { 0 };
+    let (id, blocks) = (RestrictionId(0), vec![BlockId(1)]);
+    let restriction = Restriction::StopBlocks { blocks };
+    world.send_command(0, &Command::Impose { id, restriction });
+    for _ in 0..LIFETIME_MS / 1_000 {
+        run_move(&mut world, 0, 1..=3, 1..=4, u64::MAX);
+    }
+    world.list_permitted_segments(0).len()
+}
+
+#[test]
+#[should_panic(expected = "the stop under the rear has not ended the permission")]
+fn stop_under_the_rear_ends_the_permission_after_the_link_is_lost() {
+    assert_eq!(count_permitted_after_rear_stop(false), 0);
+    assert_eq!(
+        count_permitted_after_rear_stop(true),
+        0,
+        "the stop under the rear has not ended the permission"
+    );
+}
+
+/// Reverses the train into area 0, and returns the number of permitted blocks.
+fn count_permitted_after_reversal(is_area_dead: bool) -> usize {
+    let mut world = start_train_across_border();
+    world.areas[1].dead_until_ms = if is_area_dead { u64::MAX } else { 0 };
+    for _ in 0..LIFETIME_MS / 1_000 {
+        run_move(&mut world, 0, [3, 2, 1], [3, 2, 1, 0], u64::MAX);
+    }
+    world.list_permitted_segments(0).len()
+}
+
+#[test]
+#[should_panic(expected = "the reversal out of the dead area is not permitted")]
+fn train_reverses_out_of_a_dead_area() {
+    assert_eq!(count_permitted_after_reversal(false), 3);
+    assert_eq!(
+        count_permitted_after_reversal(true),
+        3,
+        "the reversal out of the dead area is not permitted"
+    );
+}

@@ -1,0 +1,115 @@
+"""Expected failures of the network dispatcher, against areas that are objects in this process.
+
+`fixtures/changed-layout` has the public files of a cluster of 0.4.0 after a change added a block.
+"""
+
+import dataclasses
+import shutil
+from pathlib import Path
+
+import pytest
+from mock_replicas import derive_keys
+
+import vumara
+from vumara import AreaStatus, commands, network_dispatcher
+from vumara.network_dispatcher import AreaResult
+
+FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures/changed-layout"
+ORDER_ID = 7
+
+
+@pytest.fixture
+def restrictions(monkeypatch):
+    """Replace the areas' connections. Return each area's only restriction, by its cluster_id."""
+    entries = {}
+
+    class MockConsole(network_dispatcher._AreaConsole):
+        def __init__(self, cluster, *_):
+            self.cluster = cluster
+
+        def close(self):
+            pass
+
+        def open_session(self):
+            yield from ()
+
+        def add_train_state(self, result, _):
+            yield from ()
+            return result
+
+        def send_once(self, command):
+            yield from ()
+            return AreaResult(AreaStatus.APPLIED, execute_command(self.cluster.cluster_id, command))
+
+    def execute_command(cluster_id, command):
+        match command:
+            case commands.Impose(restriction_id, restriction):
+                has_blocks = isinstance(restriction, commands.StopBlocks)
+                kind = commands.StopBlocksKind() if has_blocks else restriction
+                summary = commands.RestrictionSummary(restriction_id, 0, kind, 1, True)
+                entries[cluster_id] = commands.RestrictionEntry(summary, commands.Serial(0, 0), "")
+                return commands.Imposed(summary)
+            case commands.ListRestrictionDetails():
+                page = (entries[cluster_id],) if cluster_id in entries else ()
+                return commands.RestrictionDetailsPage(page, None)
+            case commands.Lift():
+                del entries[cluster_id]
+                return commands.Applied()
+        raise NotImplementedError(f"command={command!r}")
+
+    monkeypatch.setattr(network_dispatcher, "_AreaConsole", MockConsole)
+    return entries
+
+
+def load_single_area(directory, has_change):
+    shutil.copytree(FIXTURE_DIRECTORY, directory / "area")
+    if not has_change:
+        (directory / "area/changes.bin").unlink()
+    cluster_id = vumara.load_cluster(directory / "area").cluster_id.hex()
+    (directory / "network.toml").write_text(
+        "format_version = 1\n[[areas]]\n"
+        f'name = "area"\ncluster_id = "{cluster_id}"\ncluster_file = "area/cluster.toml"\n'
+    )
+    return vumara.load_network(directory)
+
+
+def create_dispatcher(network):
+    return vumara.NetworkDispatcher(network, [{0: derive_keys(0)} for _ in network.areas])
+
+
+def mark_open_bug(*values, reason):
+    marks = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    return pytest.param(*values, marks=marks)
+
+
+@pytest.mark.parametrize(
+    "has_change", [False, mark_open_bug(True, reason="load_network reads only layout.bin")]
+)
+@pytest.mark.usefixtures("restrictions")
+def test_stop_in_every_area_covers_the_train_after_a_layout_change(tmp_path, has_change):
+    with create_dispatcher(load_single_area(tmp_path, has_change)) as dispatcher:
+        assert dispatcher.stop_train(ORDER_ID, 0).is_train_covered
+
+
+@pytest.mark.parametrize(
+    ("orders", "expected_count"),
+    [
+        ([[(0, 0), (1, 0)]], 0),
+        mark_open_bug([[(0, 0)], [(1, 0)]], 2, reason="only kind and reason identify an order"),
+    ],
+    ids=["one_order", "two_orders"],
+)
+def test_lift_without_serials_ends_at_most_one_order(
+    tmp_path, restrictions, orders, expected_count
+):
+    network = load_single_area(tmp_path, has_change=False)
+    (area,) = network.areas
+    cluster = dataclasses.replace(area.cluster, cluster_id=bytes(16))
+    other_area = dataclasses.replace(area, name="other", cluster=cluster)
+    network = dataclasses.replace(network, areas=(area, other_area))
+    for blocks in orders:
+        with create_dispatcher(network) as dispatcher:
+            dispatcher.restrict_blocks(ORDER_ID, blocks, commands.StopBlocks)
+    with create_dispatcher(network) as dispatcher:
+        dispatcher.lift_restriction(ORDER_ID)
+    assert len(restrictions) == expected_count
