@@ -10,7 +10,7 @@ use std::time::Duration;
 use tempfile::TempDir;
 use vumara_authority::{BlockId, Command, CommandReply, Parameters, SensorState, TrainId};
 use vumara_client::{
-    DispatcherClient, NetworkKeys, NetworkServiceConfig, SensorClient, ServiceConfig,
+    ClientError, DispatcherClient, NetworkKeys, NetworkServiceConfig, SensorClient, ServiceConfig,
 };
 use vumara_config::{ClusterDirectory, NetworkConfig, NetworkDirectory, read_device_keys};
 use vumara_launcher::{PortReservations, Replicas};
@@ -149,7 +149,11 @@ impl RunningNetwork {
                     };
                     sensors.set_state(block, state).unwrap();
                 }
-                sensors.run_for(Duration::from_millis(20)).unwrap();
+                match sensors.run_for(Duration::from_millis(20)) {
+                    // A change has retired that sensor's block.
+                    Err(ClientError::LayoutMismatch(_)) => {}
+                    result => result.unwrap(),
+                }
             }
         }));
     }
