@@ -1,6 +1,7 @@
 """A running cluster of the previous release reaches this one, with its own clients and observer."""
 
 import json
+import re
 import subprocess
 import sys
 import time
@@ -39,6 +40,17 @@ def wait_for_file(directory, pattern):
     return paths[0]
 
 
+def select_violations(violations, is_checked_height):
+    """Each version's checker knows only its own rules, but exclusion is the same in both."""
+    return [
+        violation
+        for violation in violations
+        if violation.lower().startswith("exclusion")
+        or not (match := re.search(r"\bheight=(\d+)", violation))
+        or is_checked_height(int(match[1]))
+    ]
+
+
 def test_upgrade_keeps_every_promise_and_the_audit_log(tmp_path):
     command = [sys.executable, REPOSITORY / "scripts/build_second_release.py", "--previous"]
     previous = Path(subprocess.check_output(command, text=True).strip())
@@ -62,11 +74,13 @@ def test_upgrade_keeps_every_promise_and_the_audit_log(tmp_path):
 
     report = json.loads((tmp_path / "report.json").read_text())
     assert [it for it in report["invalid_reasons"] if "behind its schedule" not in it] == []
-    assert report["violations"] == []
+    # The observer begins a segment at the upgrade, and the run is too short for another.
+    upgrade_height = int(max(directory.glob("audit/*.audit")).stem.split("-")[1])
+    assert select_violations(report["violations"], lambda height: height <= upgrade_height) == []
     version = subprocess.check_output([current, "--version"], text=True).split()[1]
     assert [replica["last_status"]["version"] for replica in report["replicas"]] == [version] * 7
     history = check_history(tmp_path / "history.jsonl", NO_DEADLINE_US, has_operators=True)
-    assert history.violations == []
+    assert select_violations(history.violations, lambda height: height > upgrade_height) == []
 
     # The first segment replays under the frozen rules, to a checkpoint of the current ones.
     command = [current, "audit", "verify", "--json", "--cluster=."]

@@ -19,7 +19,7 @@ from vumara import Client, Sensor, SensorState
 class ImmediateReplica:
     """Replaces a `Connection`. It executes what is written at once, with the time as the height."""
 
-    is_ready, receipt = True, None
+    is_ready, receipt, seal_name = True, None, None
 
     def __init__(self, replica, sensor):
         self.replica, self.sensor = replica, sensor

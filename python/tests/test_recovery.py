@@ -1,6 +1,7 @@
 """The client in a recovered epoch."""
 
 import dataclasses
+import json
 import shutil
 import subprocess
 
@@ -26,8 +27,10 @@ def install_epoch(cluster):
 
 
 def lift_recovery_stop(cluster):
-    run_vumara(cluster, f"dispatch --dispatcher 0 lift {STOP_ORDER_ID}", 4)
-    run_vumara(cluster, f"dispatch --dispatcher 1 lift {STOP_ORDER_ID}")
+    output = run_vumara(cluster, f"dispatch --json show-restriction {STOP_ORDER_ID}")
+    lift = f"lift {STOP_ORDER_ID} --serial {json.loads(output)['results'][0]['serial']}"
+    run_vumara(cluster, f"dispatch --dispatcher 0 {lift}", 4)
+    run_vumara(cluster, f"dispatch --dispatcher 1 {lift}")
 
 
 def test_client_with_only_the_manifest_follows_inherited_changes(tmp_path):

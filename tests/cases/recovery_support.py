@@ -87,8 +87,11 @@ def install_epoch(cluster: Cluster) -> None:
 
 def lift_recovery_stop(cluster: Cluster) -> None:
     """Let trains move after the first recovery."""
+    result = cluster.run("dispatch", "--json", "show-restriction", 2**32 - 1)
+    assert result.returncode == 0, result.stderr
+    lift = ["lift", 2**32 - 1, f"--serial={json.loads(result.stdout)['results'][0]['serial']}"]
     for dispatcher, expected in [(0, 4), (1, 0)]:
-        result = cluster.run("dispatch", f"--dispatcher={dispatcher}", "lift", 2**32 - 1)
+        result = cluster.run("dispatch", f"--dispatcher={dispatcher}", *lift)
         assert result.returncode == expected, result.stderr
 
 

@@ -11,6 +11,7 @@ from clients_support import DeviceProxies
 from support import Cluster, require, run_case, wait_until
 
 TIMEOUT_S = 60
+MIN_AGE_S = 5
 
 
 def check_stall(cluster, stall_s, other_id, reused_id, is_control):
@@ -19,6 +20,8 @@ def check_stall(cluster, stall_s, other_id, reused_id, is_control):
 
     for identifier in (other_id, reused_id):
         assert run_dispatch("stop", "B1", f"--id={identifier}").returncode == 0
+    # Rule 24 knows the time of a stalled call only to within 3 s.
+    time.sleep(MIN_AGE_S)
     with DeviceProxies(cluster) as proxies, ThreadPoolExecutor() as executor:
         shutil.copytree(cluster.directory / "devices", proxies.directory / "devices")
         if not is_control:

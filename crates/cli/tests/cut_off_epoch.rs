@@ -209,11 +209,15 @@ fn run_both_epochs(has_passage: bool) {
     let mut streams = vec![eastbound.finish()];
     let mut eastbound = Devices::connect(&new, &files, Some(0));
     let lift_us = read_monotonic_us();
+    // Without a serial, a lift that waits for the replicas' start may be older than the stop.
     for (index, expected_status) in [(0, 4), (1, 0)] {
         let options = format!("--cluster epoch-1 --keys devices/dispatcher-{index}.keys");
         run_line(
             &files.0,
-            &format!("dispatch {options} --timeout-s 60 lift {}", u32::MAX),
+            &format!(
+                "dispatch {options} --timeout-s 60 lift {} --serial 1.0",
+                u32::MAX
+            ),
             expected_status,
         );
     }

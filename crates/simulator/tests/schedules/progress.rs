@@ -118,6 +118,35 @@ fn inputs_are_ordered_beside_a_replica_that_needs_more_than_the_rapid_rise() {
     cluster.finish_within(1_500);
 }
 
+/// Above 112 ms the hop bound rises slowly, because liars can imitate a slow replica in an outage.
+#[test]
+#[should_panic(expected = "limit_ms=3000")]
+fn liars_beside_a_replica_300_ms_away_delay_no_input_by_10_round_trips() {
+    let config = Config {
+        deadline_us: 15_000 * MILLISECOND,
+        ..create_distant_config(300)
+    };
+    let mut cluster = Cluster::start_scripted(config);
+    cluster.run_for_ms(1_000);
+    begin_obstruction(&mut cluster, &[X, Y], Obstruction::Exclusions);
+    cluster.run_for_ms(15_000);
+    cluster.finish_within(3_000);
+}
+
+/// Each ballot that the liars force takes 1 or 2 round trips to E.
+#[test]
+#[should_panic(expected = "limit_ms=1000")]
+fn forced_ballots_beside_a_replica_150_ms_away_keep_the_deadline() {
+    let config = Config {
+        deadline_us: 15_000 * MILLISECOND,
+        ..create_distant_config(150)
+    };
+    let mut cluster = Cluster::start_scripted(config);
+    begin_obstruction(&mut cluster, &[X, Y], Obstruction::Ballots);
+    cluster.run_for_ms(15_000);
+    cluster.finish_within(1_000);
+}
+
 /// The heartbeats of E are prompt, so no round trip shows that its echoes take 100 ms.
 #[test]
 fn liars_cannot_exclude_correct_sets_beside_late_echoes() {

@@ -5,6 +5,7 @@ use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use serde_json::Value;
 use vumara_config::{ClusterConfig, ClusterDirectory, ProvisioningKeys};
 use vumara_launcher::supervise_command;
 use vumara_protocol::{DeviceClass, DeviceKeys, ReplicaId, ReplicaMask};
@@ -137,6 +138,21 @@ impl Commands {
             },
         )?;
         Ok(is_proposal)
+    }
+
+    /// Returns the serial of the restriction `id`, once the cluster answers.
+    pub fn fetch_serial(&self, id: &str) -> Result<String> {
+        let mut serial = String::new();
+        self.wait_until(&format!("restriction={id} is shown"), || {
+            let output = self.run_command(&["dispatch", "--json", "show-restriction", id])?;
+            let document: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+            serial = (document["results"][0]["serial"]
+                .as_str()
+                .unwrap_or_default())
+            .into();
+            Ok(!serial.is_empty())
+        })?;
+        Ok(serial)
     }
 
     pub fn issue_dispatcher_keys(&self) -> Result<()> {

@@ -92,10 +92,12 @@ impl Worker {
     /// Returns a time before the confirmation.
     fn lift_hold(&self, id: RestrictionId) -> Result<u64> {
         let (id, mut first_confirmation_us) = (id.0.to_string(), None);
+        // Without a serial, a lift that waits for the replicas' start may be older than the hold.
+        let serial = self.commands.fetch_serial(&id)?;
         self.commands.wait_until("the hold is lifted", || {
             let lift_as = |index| {
                 self.commands
-                    .dispatch(&["--dispatcher", index, "lift", &id])
+                    .dispatch(&["--dispatcher", index, "lift", &id, "--serial", &serial])
             };
             if !lift_as("0")? {
                 return Ok(true);
