@@ -74,8 +74,9 @@ def test_upgrade_keeps_every_promise_and_the_audit_log(tmp_path):
 
     report = json.loads((tmp_path / "report.json").read_text())
     assert [it for it in report["invalid_reasons"] if "behind its schedule" not in it] == []
-    # The observer begins a segment at the upgrade, and the run is too short for another.
-    upgrade_height = int(max(directory.glob("audit/*.audit")).stem.split("-")[1])
+    # The new release starts from the previous one's last state.
+    log = (directory.parent / "replica-0.log").read_text()
+    upgrade_height = int(re.findall(r"is open snapshot_height=(\d+)", log)[1])
     assert select_violations(report["violations"], lambda height: height <= upgrade_height) == []
     version = subprocess.check_output([current, "--version"], text=True).split()[1]
     assert [replica["last_status"]["version"] for replica in report["replicas"]] == [version] * 7
