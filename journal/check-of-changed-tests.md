@@ -216,3 +216,31 @@ Two model testers that wrote none of these changes read every changed or removed
 | Storage, observer, protocol, ledger, `upgrade.rs`, `released_version_3.rs` | Format numbers raised; the vector of version 4 is kept | As strict. |
 | `monitor/tests.rs`, `cut_off_epoch.rs`, other client tests | New signatures or messages | Equivalent. |
 | `history/tests/checker/random_histories.rs` | Two more seeds | Stricter. |
+
+The second tester read the later changes. The bug that lost its seed now has `train_that_restarts_in_a_cut_off_epoch_releases_its_block_in_the_recovered_one`, and the backup's test fails once its log exceeds 16 MiB.
+
+| File | Change | As strict? |
+|---|---|---|
+| `execution/tests/replica/reconfiguration.rs`, `time.rs` | 6 loops and 2 expectations also cover version 4; 2 fixture branches start at 4 | Stricter |
+| `consensus/src/ledger/tests.rs` | Sets of version 5 instead of 4, and one more pair of versions | Yes. Batch requests and link signatures are no longer tested with version 4 sets, which share that code. |
+| `observer/src/dashboard/trains/tests.rs` | One more case; the new field `restriction: None` | Stricter |
+| `simulator/tests/schedules/agreement.rs` | The filter also drops the new `SetRepair` | Yes: it keeps the same fault |
+| `simulator/tests/schedules/successive_liars.rs` | The filter also drops `Finalize` to B | Yes for the assertions. The fault is now stronger, since B could otherwise skip on 3 votes. |
+| `scenarios/run_matrix.py` | `adaptive` gets 6 variants | Stricter: cases are added |
+| `simulator/src/oracle/liveness.rs` (outside the pattern) | The deadline became a setting, 1 s by default | Equal for old seeds. The new seeds with unequal replicas accept 1 s + 12 (d + s), which exceeds the brief. |
+| `simulator/tests/seeds.rs`, `schedules/recovery.rs` | Imports | Equal |
+| `tests/dashboard/test_network_interface.py` | A fixture moved to a helper | Equal |
+| `tests/dashboard/test_network_view.py` | The train reaches the border through two requests; "1 unknown" became an exact count of `train_count - 1` | Stricter, with a changed expectation. The train no longer registers with its front in the dead area (`W2 E0`), so that display is not covered here. |
+| `tests/dashboard/test_switch_panels.py` | Sensor states became a field; a variable was renamed | Equal |
+| `simulator/tests/seeds.rs`, `seed_with_a_restart_in_a_cut_off_epoch_strands_no_block` | `should_panic` is removed. Its comment says that the bug is not fixed, and the seed no longer reaches it. | **No.** It now passes without testing what its name says, and no longer shows the open bug. |
+| `simulator/tests/seeds.rs`, others | Another `should_panic` is removed after a fix. The area subset has 3 more seeds, chosen to keep one effect covered. | Stricter |
+| `cli/tests/backup_updates.rs` | One timeout for all segments became one per growth of the log | Looser in time only. A log that grows without a new segment now hangs the test instead of failing it. |
+| `client/tests/notifications.rs`, `python/tests/test_notifications.py` | "A refused request is not repeated" now holds only without a permission | Narrower, by an intended change. A new test covers the other case. |
+| `recovery/src/tests/fences.rs` | An error need only contain "to 210000", not "from 130000 to 210000". The recoveries now pass `true` instead of `false` as their last argument. Two cases are added. | Slightly looser message check, otherwise stricter |
+| `recovery/src/tests/owners.rs` | Collection must now fail on an unreadable link, instead of omitting it | Yes, with a changed expectation |
+| `cli/tests/provisioning.rs` | The fence is recorded per change; a refusal is added; the recovery is signed with 2 keys | Stricter |
+| `cli/tests/crossing/coverage.rs` | One more block and one more warning | Stricter |
+| `client/tests/replaced_keys.rs`, `execution/tests/replica/takeover.rs`, `history/tests/checker/workload.rs`, `python/tests/test_key_rotation.py` | The continuation moved from a flag to the nonce. Two checks that the first open has no flag are removed. | Yes for the second open. Nothing here checks that the first open states no continuation. |
+| `python/tests/test_crossing.py`, `crossing/tests/crossing/world.rs` | An empty `Enter` became `Release` or `Deregister`, with exact values | Stricter |
+| `cli/tests/crossing/{network,stops}.rs`, `crossing/tests/crossing/scripts.rs` | Helpers and visibility | Equal |
+| `simulator/tests/seeds.rs`, `quick_subset_with_exhaustion_passes` | Offsets 0 to 7 are replaced by 8 to 15, since 14 reaches the log limit | The same count and assertion. I did not run the 8 dropped seeds. |

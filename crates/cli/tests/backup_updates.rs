@@ -165,6 +165,7 @@ fn record_segments(cluster: &LocalCluster, count: usize, max_log_mib: u32) {
             list_sizes() != sizes
         });
         sizes = list_sizes();
+        assert!(sizes.iter().sum::<u64>() < 16 << 20, "sizes={sizes:?}");
     }
 }
 
