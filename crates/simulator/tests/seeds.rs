@@ -229,3 +229,10 @@ fn seed_with_a_proposal_after_a_stall_has_a_valid_history() {
 fn seed_with_a_skipped_report_after_an_outage_keeps_the_deadline() {
     assert_eq!(run_seed(5_000_040_903).violations, []);
 }
+
+/// A sensor waits 4 s beside a replica that is 150 ms away, 2 slow disks and 2 liars. The cause is not traced.
+#[test]
+#[should_panic(expected = "check: Deadline")]
+fn seed_with_liars_beside_unequal_replicas_keeps_the_stated_bound() {
+    assert_eq!(run_seed(10_000_002_059).violations, []);
+}

@@ -133,20 +133,6 @@ fn liars_beside_a_replica_300_ms_away_delay_no_input_by_10_round_trips() {
     cluster.finish_within(3_000);
 }
 
-/// Each ballot that the liars force takes 1 or 2 round trips to E.
-#[test]
-#[should_panic(expected = "limit_ms=1000")]
-fn forced_ballots_beside_a_replica_150_ms_away_keep_the_deadline() {
-    let config = Config {
-        deadline_us: 15_000 * MILLISECOND,
-        ..create_distant_config(150)
-    };
-    let mut cluster = Cluster::start_scripted(config);
-    begin_obstruction(&mut cluster, &[X, Y], Obstruction::Ballots);
-    cluster.run_for_ms(15_000);
-    cluster.finish_within(1_000);
-}
-
 /// The heartbeats of E are prompt, so no round trip shows that its echoes take 100 ms.
 #[test]
 fn liars_cannot_exclude_correct_sets_beside_late_echoes() {
