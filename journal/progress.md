@@ -93,3 +93,11 @@ A start on thin links was saturated by repairs, since all 6 peers sent the same 
 | Rejoin | Liars delay the nonce as any input, or make a starting replica resume instead | The wait, and 32 ticks | |
 | Attempts before the first batch on data of version 1 | A faulty fifth voter | 14 a year per set of voters | Other voters have their own |
 | Equivocation proofs | The liar itself | One per replica and key | Key replacement |
+
+## The search on the final code
+
+Of 10,024 seeds with unequal replicas, none halted or answered wrongly, but 40 exceeded 1 s + 12 (d + s). So that bound, which about 360 seeds had suggested, is not one.
+The longest waits were 3.96 s (seed 10000002059) and 2.54 s. Only 10000000316 was read: a restarted replica at 150 ms, which was the fifth voter, took 1.5 s from its start until it voted,
+and the raised hop bound came on top. The search was stopped before 20,000 seeds, since it had already failed.
+
+Of 2,583 seeds of the other ranges, 2 missed the deadline, both with a dispatcher's command (5000100025 and 5000100206). The search of 0.4.0 had 4 such misses in 21,091, so the rate may have risen.

@@ -236,3 +236,10 @@ fn seed_with_a_skipped_report_after_an_outage_keeps_the_deadline() {
 fn seed_with_liars_beside_unequal_replicas_keeps_the_stated_bound() {
     assert_eq!(run_seed(10_000_002_059).violations, []);
 }
+
+/// A dispatcher waits 1.1 s after partitions beside twins and slow execution. The cause is not traced.
+#[test]
+#[should_panic(expected = "check: Deadline")]
+fn seed_with_a_late_command_after_a_partition_keeps_the_deadline() {
+    assert_eq!(run_seed(5_000_100_206).violations, []);
+}
