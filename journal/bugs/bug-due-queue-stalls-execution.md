@@ -11,3 +11,5 @@
 - **Test:** `crates/conformance/tests/long_queue.rs`. In units of one grant and release of the line, a request behind 1,000 due tickets cost 6,674 in `tables`, and now costs 1.1 to 3.1 in the four.
   Behind 64 or 900 tickets that are not due it costs 17 to 29.
 - **Cost:** A due ticket behind 65 older ones in a block, whether those are due or not, has no claim there until one of them leaves. A grant still updates each ticket on its blocks.
+
+With 1,000 trains on the line of 63 blocks, a train on separate track waited at most 0.8 s, in one run on a busy machine. Each replica's execution took 0.1 s of processor time in those 4 s.
