@@ -19,3 +19,5 @@ the train, in the direction of the newest request. Only a block behind the front
 The console must not call such a train covered.
 
 **Check.** `python/tests/permission_model.py` states the permission in about 20 lines, and both clients must equal it after each of 150 drawn events, in one area and in three. All its segments are marked, so it has no attempts.
+
+Four patches of `experiments/seeded-defects` were rewritten for this code, and have not been run since: `executed-while-moving`, `lapsed-area-permits`, `unproven-switch-permitted` and `wait-for-dead-area`.
