@@ -41,17 +41,17 @@ def wait_for_file(directory, pattern):
 
 
 def select_violations(violations, is_checked_height):
-    """Each version's checker knows only its own rules, but exclusion is the same in both."""
+    """Each version's checker knows only its own rules, but some promises need no rule."""
     return [
         violation
         for violation in violations
-        if violation.lower().startswith("exclusion")
+        if violation.lower().startswith(("certificate", "exclusion", "order"))
         or not (match := re.search(r"\bheight=(\d+)", violation))
         or is_checked_height(int(match[1]))
     ]
 
 
-def test_upgrade_keeps_every_promise_and_the_audit_log(tmp_path):
+def test_upgrade_keeps_every_promise_and_the_audit_log(tmp_path, monkeypatch):
     command = [sys.executable, REPOSITORY / "scripts/build_second_release.py", "--previous"]
     previous = Path(subprocess.check_output(command, text=True).strip())
     current = Path(build_programs()["vumara"])
@@ -80,6 +80,8 @@ def test_upgrade_keeps_every_promise_and_the_audit_log(tmp_path):
     assert select_violations(report["violations"], lambda height: height <= upgrade_height) == []
     version = subprocess.check_output([current, "--version"], text=True).split()[1]
     assert [replica["last_status"]["version"] for replica in report["replicas"]] == [version] * 7
+    # The old checker lists the lowest heights first, but this one could list only ignored ones.
+    monkeypatch.setattr("checker.model.MAX_LISTED_VIOLATION_COUNT", 10**9)
     history = check_history(tmp_path / "history.jsonl", NO_DEADLINE_US, has_operators=True)
     assert select_violations(history.violations, lambda height: height > upgrade_height) == []
 

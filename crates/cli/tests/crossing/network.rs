@@ -82,6 +82,8 @@ pub struct RunningNetwork {
     segments: BTreeMap<(u32, u32), NetworkSegment>,
     occupancy: Occupancy,
     is_running: Arc<AtomicBool>,
+    /// Whether a change retires a block, whose sensor is then refused.
+    pub has_retired_block: Arc<AtomicBool>,
     sensor_threads: Vec<JoinHandle<()>>,
     pub directory: TempDir,
     _ports: PortReservations,
@@ -108,6 +110,7 @@ impl RunningNetwork {
             segments: BTreeMap::new(),
             occupancy: Occupancy::default(),
             is_running: Arc::new(AtomicBool::new(true)),
+            has_retired_block: Arc::default(),
             sensor_threads: Vec::new(),
             directory,
             _ports: ports,
@@ -136,6 +139,7 @@ impl RunningNetwork {
         let key_file = self.directories[area.index()].get_sensor_key_file();
         let keys = read_device_keys(&key_file, service.cluster.id).unwrap();
         let (occupancy, is_running) = (self.occupancy.clone(), self.is_running.clone());
+        let has_retired_block = self.has_retired_block.clone();
         self.sensor_threads.push(thread::spawn(move || {
             let block_count = keys.len() as u32;
             let mut sensors = SensorClient::new(&service, keys).unwrap();
@@ -150,8 +154,8 @@ impl RunningNetwork {
                     sensors.set_state(block, state).unwrap();
                 }
                 match sensors.run_for(Duration::from_millis(20)) {
-                    // A change has retired that sensor's block.
-                    Err(ClientError::LayoutMismatch(_)) => {}
+                    Err(ClientError::LayoutMismatch(_))
+                        if has_retired_block.load(Ordering::SeqCst) => {}
                     result => result.unwrap(),
                 }
             }

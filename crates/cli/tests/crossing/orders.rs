@@ -106,6 +106,7 @@ fn stop_follows_a_route_and_a_prefix_through_a_change() {
     )
     .unwrap();
     run_command(&network, "dispatch --cluster=. --timeout-s 60 close B3");
+    (network.has_retired_block).store(true, std::sync::atomic::Ordering::SeqCst);
     apply_change(&network, 2, "--layout next.json", "");
     for has_changes in [true, false] {
         if !has_changes {
