@@ -41,3 +41,6 @@ In that run, `one_thread_serves_many_trains_*` and `opposing_trains_share_single
 
 - **Temporary directories in memory** would remove disk stalls, but also direct I/O and real syncs from every test on processes.
 - **A stable checkpoint after every start** passed, but makes restarts longer, during which queue tickets could expire.
+
+`a_saved_audit_log_is_only_extended` failed once, because the update from an earlier copy of the log was accepted. By reading, that copy had only the first segment, which ends after one batch
+and was already complete, so it was no shorter than the saved one. The test now copies the log after the second segment has begun.

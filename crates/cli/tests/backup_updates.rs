@@ -190,10 +190,11 @@ fn a_saved_audit_log_is_only_extended() {
     let cluster = create_observed_cluster();
     let (root, backup) = (&cluster.directory.0, "backup observer --output saved");
     let log = root.join("observer/audit");
-    record_segments(&cluster, 1, 1);
+    // The first segment can end after one batch, so only a later one is certain to grow.
+    record_segments(&cluster, 2, 1);
     expect_success(root, backup);
     copy_directory(&log, &root.join("earlier-log"));
-    record_segments(&cluster, 3, 1);
+    record_segments(&cluster, list_segments(&log).unwrap().len() + 1, 1);
     expect_success(root, backup);
     let expected = restore_files(root);
     expect_success(root, "audit verify --cluster restored");
@@ -242,7 +243,7 @@ fn a_saved_audit_log_is_only_extended() {
 fn a_damaged_segment_withholds_no_later_one() {
     let cluster = create_observed_cluster();
     let (root, backup) = (&cluster.directory.0, "backup observer --output saved");
-    record_segments(&cluster, 1, 1);
+    record_segments(&cluster, 2, 1);
     expect_success(root, backup);
     let saved = restore_files(root);
     let log = root.join("observer/audit");
