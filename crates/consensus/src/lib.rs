@@ -35,6 +35,7 @@ mod replay;
 mod saturation;
 mod set_sizes;
 mod settings;
+mod stage_trace;
 mod status;
 mod sync_meter;
 #[cfg(test)]
@@ -55,6 +56,7 @@ pub use pipeline::{MAX_IMAGE_COUNT, transfer};
 pub use relay::ResultBudget;
 pub use replay::{BatchChain, ConflictingHistories, Evidence, MissingHistory, replay_ticks};
 pub use settings::{Limits, MAX_SET_INPUTS, Settings};
+pub use stage_trace::trace_stage;
 pub use status::{NodeStatus, PeerStatus, Phase};
 pub use tick::Role;
 

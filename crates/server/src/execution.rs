@@ -301,7 +301,7 @@ pub(crate) struct EventSender {
 impl EventSender {
     pub fn send_event(&self, event: ExecutionEvent) -> Result<()> {
         if let ExecutionEvent::Executed { batch, .. } = &event {
-            tracing::trace!(tick = batch.tick, stage = "executed");
+            vumara_consensus::trace_stage(batch.tick, "executed");
         }
         let is_routine = matches!(event, ExecutionEvent::Executed { .. });
         // The receiver is gone only during a shutdown.

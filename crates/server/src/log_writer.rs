@@ -130,7 +130,6 @@ impl LogWriter {
                 self.log.sync()?;
                 self.persisted_sequence.store(sequence, Ordering::Release);
                 self.ordering_waker.wake()?;
-                tracing::trace!(stage = "log_synced");
                 (self.metrics.log_sync_seconds).observe(start.elapsed().as_secs_f64());
             }
             (self.metrics.log_bytes).set(self.log.get_retained_bytes() as i64);

@@ -146,8 +146,8 @@ impl Node {
         let tick = self.ticks.open_tick(number);
         tick.is_applied = true;
         tick.append_to_log(&mut self.outbox);
+        crate::trace_stage(number, "applied");
         if let Some(batch) = applied.batch.take() {
-            tracing::trace!(tick = number, stage = "applied");
             if batch.inputs().input_count > 0 {
                 self.pace.record_input(now);
             }

@@ -28,6 +28,7 @@ impl Node {
             match effect {
                 Deferred::Vote(vote) if self.ticks.get_tick(vote.tick).is_none() => {}
                 Deferred::Vote(vote) => {
+                    crate::trace_stage(vote.tick, "vote_synced");
                     (self.ticks.update_tick(vote.tick)).publish_vote(vote, &mut self.outbox)
                 }
                 Deferred::Horizon(horizon) => {
@@ -317,6 +318,7 @@ impl Node {
             if set.get_input_count() > 0 {
                 self.pace.record_input(now);
             }
+            crate::trace_stage(tick, "listed");
             self.outbox.broadcast(Message::Set(set.clone()));
             self.ticks.update_tick(tick).add_set(now, own, 0, set);
         }

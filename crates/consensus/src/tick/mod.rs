@@ -293,6 +293,7 @@ impl Tick {
             _ => return,
         };
         let statement = Arc::new(TickStatement::sign(context.identity, self.number, claim));
+        crate::trace_stage(self.number, "echoed");
         self.echo_senders.insert(self.own);
         (self.statements).add_trusted(statement.clone(), ReplicaMask::ALL, false);
         (context.outbox).broadcast(Message::Statements(vec![statement]));

@@ -70,6 +70,7 @@ impl Tick {
             let vote = Arc::new(TickStatement::sign(context.identity, self.number, claim));
             (context.outbox).append_record(self.number, LogRecord::Statements(vec![vote.clone()]));
             context.outbox.defer_until_persisted(Deferred::Vote(vote));
+            crate::trace_stage(self.number, "voted");
         }
     }
 
