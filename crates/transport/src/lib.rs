@@ -8,9 +8,9 @@
 //! - **Priority:** Votes, then sets, then transfers. Each queue holds twice the largest message,
 //!   for 1 s (transfers: 5 s), and drops its oldest.
 //! - **Loss:** A vote or set gets enough redundancy that 1 in 5,000 needs a retransmission, at the
-//!   measured loss and at least 0.2% from a round trip of 3 ms on. A short message is repeated
-//!   within 2 ms; one of up to 280 KB gets Reed-Solomon parity. The receiver asks for what it still
-//!   lacks.
+//!   measured loss and at least 0.2% from a round trip of 3 ms on. A link without a loss in the last
+//!   30 s adds none. A short message is repeated in the next packet, or after a quarter of a round
+//!   trip; one of up to 280 KB gets Reed-Solomon parity. The receiver asks for what it still lacks.
 //! - **Congestion:** Windows follow queueing delay, as in FAST TCP: a saturated link keeps 128 KiB
 //!   of sets and 32 KiB of transfers in the bottleneck's queue. Loss shrinks them only above 5%.
 //!   They yield to loss-based TCP, so give peer traffic its own router queue on a shared line.

@@ -27,9 +27,13 @@ const LOSS_SAMPLE_BYTES: u64 = 64 << 10;
 const LOSS_HISTORY_BYTES: f64 = 2_000_000.0;
 const HEAVY_LOSS_RATE: f64 = 0.05;
 const HEAVY_LOSS_FACTOR: f64 = 0.7;
-/// From this round trip on, a retransmission is slow enough to assume some loss before any is seen.
+/// From this round trip on, a retransmission is slow enough to assume some loss after any is seen.
 const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(3);
 const MIN_DISTANT_LOSS_RATE: f64 = 0.002;
+/// That assumption lasts this long. At any rate of independent losses, one then finds the link
+/// without redundancy on average at most every 82 s.
+const LOSS_MEMORY: Duration = Duration::from_secs(30);
+const MIN_REPEAT_DELAY: Duration = Duration::from_millis(2);
 const MAX_SENT_FRAME_COUNT: usize = 65_536;
 
 struct Window {
@@ -117,6 +121,9 @@ pub(super) struct Path {
     outage_end_offset: u64,
     /// Lost and sent bytes, with exponential decay.
     loss_history: (f64, f64),
+    last_receipt: Receipt,
+    /// When a receipt last reported a loss outside an outage.
+    loss_reported_at: Option<Instant>,
 }
 
 fn get_window_index(priority: Priority) -> usize {
@@ -141,6 +148,8 @@ impl Path {
             loss_sample_start: (0, 0),
             outage_end_offset: 0,
             loss_history: (0.0, LOSS_SAMPLE_BYTES as f64),
+            last_receipt: Receipt::default(),
+            loss_reported_at: None,
         }
     }
 
@@ -149,12 +158,21 @@ impl Path {
     }
 
     /// Returns the rate of packet loss that redundancy must cover.
-    pub fn estimate_loss_rate(&self) -> f64 {
+    pub fn estimate_loss_rate(&self, now: Instant) -> f64 {
+        if (self.loss_reported_at).is_none_or(|time| now >= time + LOSS_MEMORY) {
+            return 0.0;
+        }
         let measured = (self.loss_history.0 / self.loss_history.1).min(HEAVY_LOSS_RATE);
         match self.get_base_round_trip() >= MIN_DISTANT_ROUND_TRIP {
             true => measured.max(MIN_DISTANT_LOSS_RATE),
             false => measured,
         }
+    }
+
+    /// Returns how long the copy of a short message may wait for a packet to share. It then still
+    /// arrives within the hop bound of ordering, which is 3/4 of a round trip.
+    pub fn get_repeat_delay(&self) -> Duration {
+        (self.get_base_round_trip() / 4).max(MIN_REPEAT_DELAY)
     }
 
     pub fn get_bytes_per_s(&self, priority: Priority) -> f64 {
@@ -230,6 +248,12 @@ impl Path {
             newest = Some(frame);
         }
         let frame = newest?;
+        let previous = std::mem::replace(&mut self.last_receipt, receipt);
+        if receipt.lost_bytes > previous.lost_bytes
+            && previous.settled_bytes >= self.outage_end_offset
+        {
+            self.loss_reported_at = Some(now);
+        }
         let sample = (now.saturating_duration_since(frame.sent_at))
             .saturating_sub(Duration::from_micros(receipt.delay_us.into()))
             .max(Duration::from_micros(10));

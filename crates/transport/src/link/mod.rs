@@ -201,7 +201,7 @@ impl Link {
             || repeat_deadline.is_some_and(|time| time <= now)
         {
             for _ in 0..repeat_count {
-                if let Some(shard) = self.sender.take_repeat(now) {
+                if let Some(shard) = self.sender.take_repeat(now, &self.path) {
                     send(encode_frame(now, shard, &mut self.path, &mut self.buffer));
                 }
             }

@@ -13,8 +13,6 @@ use super::frame::{
 };
 use crate::budget::{Budget, DATAGRAM_NS, FRAME_BYTE_NS, LOOKUP_NS};
 
-/// The copy of a short message shares the next packet, or leaves alone after this long.
-const REPEAT_DELAY: Duration = Duration::from_millis(2);
 /// A message is retransmitted until this long after its last shard was first sent.
 const RETENTION: Duration = Duration::from_secs(2);
 /// The limit for each queue, and for the retained messages.
@@ -234,7 +232,7 @@ impl Sender {
         // Behind a backlog, redundancy would add more delay than it saves.
         let is_urgent = priority != Priority::Bulk && now <= queued_at + path.round_trip / 2;
         let redundant_count = match is_urgent && is_codable(byte_count, data_count, 0) {
-            true => choose_parity_count(data_count, path.estimate_loss_rate()),
+            true => choose_parity_count(data_count, path.estimate_loss_rate(now)),
             false => 0,
         };
         let mut parity = Vec::new();
@@ -242,7 +240,7 @@ impl Sender {
             parity = encode_parity(&bytes, shard_bytes, redundant_count);
         } else if redundant_count > 0 {
             self.repeats
-                .push_back((id, now + REPEAT_DELAY, redundant_count));
+                .push_back((id, now + path.get_repeat_delay(), redundant_count));
         }
         self.retained_bytes += byte_count;
         self.retained.push_back(SentMessage {
@@ -293,11 +291,11 @@ impl Sender {
     }
 
     /// Returns a copy of the oldest message that is to be repeated, unless it has arrived.
-    pub fn take_repeat(&mut self, now: Instant) -> Option<Shard<'_>> {
+    pub fn take_repeat(&mut self, now: Instant, path: &Path) -> Option<Shard<'_>> {
         let (id, _, copy_count) = self.repeats.pop_front()?;
         if copy_count > 1 {
             self.repeats
-                .push_back((id, now + REPEAT_DELAY, copy_count - 1));
+                .push_back((id, now + path.get_repeat_delay(), copy_count - 1));
         }
         self.send_shard(now, id, 0)
     }

@@ -3,6 +3,7 @@
 mod connections;
 mod delivery;
 mod floods;
+mod packet_counts;
 mod world;
 
 use std::time::Duration;

@@ -67,6 +67,7 @@ pub struct Wire {
     pub now: Instant,
     pub conditions: Conditions,
     pub sent_bytes: usize,
+    pub packet_count: usize,
     pub dropped_bytes: usize,
     /// The first datagrams of all dials, with their destinations.
     pub dials: Vec<Packet>,
@@ -92,6 +93,7 @@ impl Wire {
             return;
         }
         self.sent_bytes += bytes.len();
+        self.packet_count += 1;
         let mut departure = self.now;
         if let Some((bytes_per_s, max_queue)) = bottleneck {
             let idle_time = self
@@ -218,6 +220,7 @@ impl World {
             now: Instant::now(),
             conditions,
             sent_bytes: 0,
+            packet_count: 0,
             dropped_bytes: 0,
             dials: Vec::new(),
             random: ChaCha8Rng::seed_from_u64(1),
