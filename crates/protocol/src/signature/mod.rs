@@ -1,9 +1,13 @@
 //! Ed25519 keys and signatures, verified by the ZIP-215 rules so that single and batch
 //! verification always agree. `journal/signatures.md` compares the libraries.
 
+mod key_table;
+
 use crate::{REPLICA_COUNT, ReplicaId};
 use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::EdwardsPoint;
 use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
+use key_table::KeyTable;
 use serde::{Deserialize, Serialize};
 use std::{fmt, ops::RangeInclusive, sync::Arc};
 
@@ -160,6 +164,7 @@ impl Signer for SigningKey {
 /// The production [`Verifier`].
 pub struct Ed25519Verifier {
     keys: Vec<VerificationKey>,
+    tables: [Arc<KeyTable>; REPLICA_COUNT],
     /// The current keys and all that they have replaced.
     used_keys: Vec<PublicKey>,
 }
@@ -171,6 +176,7 @@ impl Ed25519Verifier {
             keys: ReplicaId::all()
                 .map(|replica| public_keys[replica.index()].0.try_into().or(Err(replica)))
                 .collect::<Result<_, _>>()?,
+            tables: Default::default(),
             used_keys: public_keys.to_vec(),
         })
     }
@@ -179,11 +185,37 @@ impl Ed25519Verifier {
     pub fn retire_keys(&mut self, keys: &[PublicKey]) {
         self.used_keys.extend_from_slice(keys);
     }
+
+    /// Returns those of `items` that the tables do not show to be valid.
+    fn list_unproven<'a>(&self, items: &[SignedMessage<'a>]) -> Vec<SignedMessage<'a>> {
+        let (mut unproven, mut tabulated, mut points) = (Vec::new(), Vec::new(), Vec::new());
+        for item in items {
+            let index = item.signer.index();
+            let key = self.keys[index].into();
+            match self.tables[index].compute_commitment(key, item.message, item.signature) {
+                Some(point) => {
+                    tabulated.push(*item);
+                    points.push(point);
+                }
+                None => unproven.push(*item),
+            }
+        }
+        if !points.is_empty() {
+            let commitments = EdwardsPoint::compress_batch_alloc(&points);
+            let unequal = (tabulated.into_iter().zip(commitments))
+                .filter(|(item, commitment)| item.signature.0[..32] != commitment.0);
+            unproven.extend(unequal.map(|(item, _)| item));
+        }
+        unproven
+    }
 }
 
 impl Verifier for Ed25519Verifier {
     fn verify_signatures(&self, items: &[SignedMessage<'_>]) -> bool {
-        if let [item] = items {
+        let items = self.list_unproven(items);
+        if items.is_empty() {
+            return true;
+        } else if let [item] = &items[..] {
             return self.keys[item.signer.index()]
                 .verify(&item.signature.0.into(), &add_prefix(item.message))
                 .is_ok();
@@ -206,8 +238,13 @@ impl Verifier for Ed25519Verifier {
         }
         let mut keys = self.keys.clone();
         keys[replica.index()] = key.0.try_into().ok()?;
-        let used_keys = [&self.used_keys[..], &[*key]].concat();
-        Some(Arc::new(Self { keys, used_keys }))
+        let mut tables = self.tables.clone();
+        tables[replica.index()] = Arc::default();
+        Some(Arc::new(Self {
+            keys,
+            tables,
+            used_keys: [&self.used_keys[..], &[*key]].concat(),
+        }))
     }
 }
 

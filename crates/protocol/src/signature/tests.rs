@@ -19,7 +19,56 @@ fn verify_alone_and_batched(public_key: PublicKey, message: &[u8], signature: &S
     };
     let expected = verifier.verify_signatures(&[item]);
     assert_eq!(verifier.verify_signatures(&[item, item]), expected);
+    compute_table(&verifier, item);
+    assert_eq!(verifier.verify_signatures(&[item]), expected);
+    assert_eq!(verifier.verify_signatures(&[item, item]), expected);
     expected
+}
+
+fn compute_table(verifier: &Ed25519Verifier, item: SignedMessage<'_>) {
+    verifier.list_unproven(&[item; key_table::MIN_USE_COUNT as usize + 1]);
+}
+
+#[test]
+fn only_altered_signatures_of_a_recurring_key_need_the_library() {
+    let keys = [1, 2, 3, 4, 5, 6, 7].map(|seed| SigningKey::from_seed([seed; 32]));
+    let verifier = Ed25519Verifier::new(&keys.each_ref().map(SigningKey::public_key)).unwrap();
+    for length in 0..40 {
+        let message = &vec![length as u8; 8 * length];
+        let signatures = keys.each_ref().map(|key| key.sign_message(message));
+        let mut items = Vec::from_iter(ReplicaId::all().map(|signer| SignedMessage {
+            signer,
+            message,
+            signature: &signatures[signer.index()],
+        }));
+        if length == 0 {
+            assert_eq!(verifier.list_unproven(&items).len(), REPLICA_COUNT);
+            (items.iter()).for_each(|item| compute_table(&verifier, *item));
+        }
+        assert!(verifier.list_unproven(&items).is_empty());
+        items[length % REPLICA_COUNT].message = b"other";
+        assert_eq!(verifier.list_unproven(&items).len(), 1);
+        assert!(!verifier.verify_signatures(&items));
+    }
+}
+
+#[test]
+fn the_table_of_a_replaced_key_is_not_used() {
+    // Under the identity, `R = [s]B` is valid for any challenge, so a stale table accepts it.
+    let identity = list_identity_encodings()[0];
+    let verifier = Ed25519Verifier::new(&[PublicKey(identity); REPLICA_COUNT]).unwrap();
+    let mut signature = Signature([0; 64]);
+    signature.0[..32].copy_from_slice(&identity);
+    let item = SignedMessage {
+        signer: ReplicaId::FIRST,
+        message: b"message",
+        signature: &signature,
+    };
+    compute_table(&verifier, item);
+    assert!(verifier.list_unproven(&[item]).is_empty());
+    let new_key = SigningKey::from_seed([7; 32]).public_key();
+    let successor = verifier.replace_key(item.signer, &new_key).unwrap();
+    assert!(!successor.verify_signatures(&[item]));
 }
 
 #[test]
