@@ -45,6 +45,7 @@ struct Socket {
 /// Non-blocking sockets and a timer with microsecond resolution.
 pub struct Transport {
     addresses: [SocketAddr; REPLICA_COUNT],
+    connector: Box<dyn Fn(SocketAddr) -> io::Result<TcpStream> + Send + Sync>,
     poll: Poll,
     events: Events,
     /// `epoll_wait` alone rounds its timeout up to a millisecond.
@@ -67,6 +68,7 @@ impl Transport {
             .register(&mut source, TIMER_TOKEN, Interest::READABLE)?;
         Ok(Self {
             addresses,
+            connector: Box::new(TcpStream::connect),
             poll,
             events: Events::with_capacity(MAX_EVENT_COUNT),
             timer,
@@ -75,6 +77,17 @@ impl Transport {
             readable: VecDeque::new(),
             buffer: vec![0; READ_BUFFER_BYTES].into(),
         })
+    }
+
+    /// Lets `connector` create each socket and start its connection, without blocking.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn with_connector(
+        mut self,
+        connector: impl Fn(SocketAddr) -> io::Result<TcpStream> + Send + Sync + 'static,
+    ) -> Self {
+        self.connector = Box::new(connector);
+        self
     }
 
     /// Writes pending output, waits for a socket or a deadline, and then runs one iteration of
@@ -171,7 +184,7 @@ impl Transport {
     }
 
     fn open_socket(&mut self, connection: ConnectionId) -> io::Result<()> {
-        let mut stream = TcpStream::connect(self.addresses[connection.replica.index()])?;
+        let mut stream = (self.connector)(self.addresses[connection.replica.index()])?;
         stream.set_nodelay(true)?;
         // Closing resets the connection, so that it neither retransmits nor holds its port.
         rustix::net::sockopt::set_socket_linger(&stream, Some(Duration::ZERO))?;

@@ -25,6 +25,7 @@ mod reactions;
 mod result;
 mod schedule;
 mod setup;
+mod sockets;
 mod switch_repair;
 mod wait_log;
 mod wait_recorder;

@@ -12,6 +12,7 @@ use crate::control::{Command, Response};
 use crate::fleet::Fleet;
 use crate::network::EmulatedNetwork;
 use crate::setup::{IndexedRegion, Setup};
+use crate::sockets::connect_socket;
 use crate::{LoadError, Traffic};
 
 /// The longest that a thread sleeps without looking for a command.
@@ -33,8 +34,10 @@ pub(crate) struct Worker {
 impl Worker {
     pub(crate) fn new(setup: Arc<Setup>, region: IndexedRegion) -> Result<Self, LoadError> {
         let config = &setup.config;
+        let region_index = region.0;
         Ok(Self {
-            transport: Transport::new(setup.clusters[0].get_device_addresses())?,
+            transport: Transport::new(setup.clusters[0].get_device_addresses())?
+                .with_connector(move |address| connect_socket(region_index, address)),
             network: EmulatedNetwork::new(
                 Fleet::new(setup.clone(), region)?,
                 config.device_round_trip_ms,

@@ -12,6 +12,7 @@ use vumara_consensus::Settings;
 use vumara_protocol::{DeviceRoster, ReplicaId};
 
 use crate::ArchiveSettings;
+use crate::device::ThreadAssignment;
 
 /// One replica's configuration (`replica.toml`). Relative paths start at the file's directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,7 +67,7 @@ pub struct ListenAddresses {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct DeviceSettings {
-    /// By default one per million devices, and at most half of the cores.
+    /// By default one per 65,536 devices, and at most half of the cores. A few gateways then use one per million.
     pub thread_count: Option<u8>,
     /// Further connections are closed at once. The open-file limit may lower this.
     pub max_connection_count: usize,
@@ -85,12 +86,13 @@ impl Default for DeviceSettings {
 }
 
 impl DeviceSettings {
-    pub(crate) fn choose_thread_count(&self, roster: &DeviceRoster) -> u8 {
+    pub(crate) fn plan_threads(&self, roster: &DeviceRoster) -> ThreadAssignment {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let default_count = (roster.device_count().div_ceil(1_000_000) as usize)
-            .min(core_count / 2)
-            .clamp(1, 16);
-        self.thread_count.unwrap_or(default_count as u8)
+        ThreadAssignment::new(
+            self.thread_count,
+            roster.device_count() as usize,
+            core_count,
+        )
     }
 
     /// Checks every range. The error names the field and its value.

@@ -177,7 +177,8 @@ fn start_threads(
     let device_listener = bind("device", config.listen.device, entry.addresses.device)?;
     let follower_listener = bind("follower", config.listen.follower, entry.addresses.follower)?;
     let http_listener = bind("http", config.listen.http, entry.addresses.http)?;
-    let device_thread_count = config.devices.choose_thread_count(&cluster.roster);
+    let assignment = config.devices.plan_threads(&cluster.roster);
+    let device_thread_count = assignment.thread_count;
     tracing::info!(
         %replica, version = vumara_service::get_version(), cluster_id = %cluster.cluster_id, epoch = cluster.epoch, implementation = entry.implementation,
         device_thread_count, max_connection_count, http = %http_listener.local_addr()?, "replica is starting"
@@ -278,6 +279,7 @@ fn start_threads(
     let acceptor = Acceptor {
         listener: device_listener,
         mailboxes: mailboxes.clone(),
+        assignment,
         max_connection_count,
         metrics: Arc::clone(&metrics),
     };

@@ -1,5 +1,6 @@
-//! Device connections: one thread accepts them, and hands each to the least loaded device thread.
+//! Device connections: one thread accepts them, and hands each to a device thread.
 
+mod assignment;
 mod burst;
 mod flow;
 mod read_queue;
@@ -17,6 +18,7 @@ use parking_lot::{Condvar, Mutex};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use vumara_execution::Outbox;
 
+pub(crate) use self::assignment::ThreadAssignment;
 pub(crate) use self::flow::FlowBoard;
 pub(crate) use self::worker::{DeviceShared, DeviceThread};
 use crate::lifecycle::Shutdown;
@@ -89,6 +91,7 @@ impl DeviceMailbox {
 pub(crate) struct Acceptor {
     pub listener: TcpListener,
     pub mailboxes: Vec<Arc<DeviceMailbox>>,
+    pub assignment: ThreadAssignment,
     pub max_connection_count: usize,
     pub metrics: Arc<Metrics>,
 }
@@ -109,11 +112,9 @@ impl Acceptor {
                 self.metrics.device_refusal_count.inc();
                 continue;
             }
-            let least_loaded = self
-                .mailboxes
-                .iter()
-                .min_by_key(|mailbox| mailbox.connection_count.load(Ordering::Relaxed));
-            let mailbox = least_loaded.expect("there is at least one device thread");
+            let counts =
+                (self.mailboxes.iter()).map(|it| it.connection_count.load(Ordering::Relaxed));
+            let mailbox = &self.mailboxes[self.assignment.choose_thread(counts)];
             mailbox.connection_count.fetch_add(1, Ordering::Relaxed);
             self.metrics.device_connections.inc();
             (serial, admitted_at) = (serial + 1, Instant::now());
