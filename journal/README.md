@@ -12,6 +12,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [ordering-candidate-a](ordering-candidate-a.md): the leader-based design that lost to parallel sets.
 - [agreement](agreement.md) †: how the first protocol ordered inputs with a leader.
 - [input-voting](input-voting.md) †: how replicas know that an input came from its device.
+- [full-size-phases](full-size-phases.md): where the time goes on 84 machines, before and after each change.
 - [tick-pace](tick-pace.md): why the tick interval follows the load, and what a tick costs.
 - [disk-writes](disk-writes.md): how the log and the archive shrank.
 - [resource-bounds](resource-bounds.md): what peers can make a replica store, hold and transfer, and the bound of each.
