@@ -159,7 +159,8 @@ impl Path {
 
     /// Returns the rate of packet loss that redundancy must cover.
     pub fn estimate_loss_rate(&self, now: Instant) -> f64 {
-        if (self.loss_reported_at).is_none_or(|time| now >= time + LOSS_MEMORY) {
+        let is_measured = self.base_round_trips != [None; 2];
+        if is_measured && (self.loss_reported_at).is_none_or(|time| now >= time + LOSS_MEMORY) {
             return 0.0;
         }
         let measured = (self.loss_history.0 / self.loss_history.1).min(HEAVY_LOSS_RATE);
