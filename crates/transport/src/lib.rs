@@ -16,8 +16,8 @@
 //!   They yield to loss-based TCP, so give peer traffic its own router queue on a shared line.
 //! - **Datagrams:** 1,232 bytes, so the path needs an MTU of 1,280. On loopback, up to 16 KiB.
 //! - **Outages:** A link is down after 200 ms plus a round trip without feedback, and drops its
-//!   backlog. Both replicas then dial every 25 ms while they probe the old connection. A restarted
-//!   replica has its links within 2 round trips.
+//!   backlog. Up to 1 s it still sends new messages once. Both replicas dial every 25 ms while they
+//!   probe the old connection. A restarted replica has its links within 2 round trips.
 //! - **Floods:** Each peer has its own socket, and one budget: an eighth of a core, with a burst of
 //!   20 ms. Packets, bytes, messages, repairs, handshakes and violations have fixed estimated
 //!   costs, which allow about 12,000 messages or 20 MB a second (50 MB on loopback). Beyond it the

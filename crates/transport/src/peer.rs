@@ -161,10 +161,6 @@ impl<S> Peer<S> {
         {
             self.start_session(now, accepted, handle_event);
         }
-        if let Some(dialed) = advance_handshake(&mut self.dialed, now, network, &mut self.budget) {
-            self.budget.charge_handshake();
-            self.start_session(now, dialed, handle_event);
-        }
         let id = self.id;
         while let Some(Session {
             connection, link, ..
@@ -193,6 +189,11 @@ impl<S> Peer<S> {
         }
         let is_up = (self.active.as_mut()).is_some_and(|session| session.link.check_liveness(now));
         self.report_state(is_up, handle_event);
+        // This comes last, because a connection that has responded again ends the dial.
+        if let Some(dialed) = advance_handshake(&mut self.dialed, now, network, &mut self.budget) {
+            self.budget.charge_handshake();
+            self.start_session(now, dialed, handle_event);
+        }
     }
 
     fn report_state(&mut self, is_up: bool, handle_event: &mut impl FnMut(Event<'_>) -> Duration) {

@@ -30,6 +30,9 @@ const IDLE_BYTES: u64 = 2 << 10;
 const FEEDBACK_BYTES: u64 = 16 << 10;
 /// The link is down when no feedback has reported a new frame for this long plus a round trip.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(200);
+/// A link that is down still sends each new message once, until the silence has lasted this long.
+/// The peer may only be short of processor time, and would have to ask for whatever it has missed.
+const SENDING_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a message of each priority may wait for its first transmission.
 const MAX_WAITS: [(Priority, Duration); 3] = [
     (Priority::Vote, Duration::from_secs(1)),
@@ -147,7 +150,10 @@ impl Link {
         let timeout = SILENCE_TIMEOUT + self.path.get_base_round_trip();
         self.is_up = now < self.acknowledged_at + timeout;
         if !self.is_up {
-            self.sender.release_messages(u64::MAX);
+            match now < self.acknowledged_at + SENDING_TIMEOUT {
+                true => self.sender.release_sent_messages(),
+                false => self.sender.release_messages(u64::MAX),
+            }
             self.path.discard_loss_sample();
         }
         self.is_up
@@ -172,6 +178,7 @@ impl Link {
         let (repeat_count, repeat_deadline) = sender.get_repeats();
         let first_offset = path.next_offset;
         let mut deadline = now + 2 * FEEDBACK_INTERVAL;
+        let may_send = self.is_up || now < self.acknowledged_at + SENDING_TIMEOUT;
         for (priority, max_wait) in MAX_WAITS {
             sender.expire_queue(
                 now,
@@ -182,7 +189,7 @@ impl Link {
                     MAX_WAIT_WHILE_DOWN
                 },
             );
-            while self.is_up && sender.has_pending(priority) {
+            while may_send && sender.has_pending(priority) {
                 let send_time = path.request_send_time(priority);
                 if send_time.is_none_or(|time| time > now) {
                     deadline = deadline.min(send_time.unwrap_or(deadline));

@@ -128,6 +128,12 @@ impl Sender {
         }
     }
 
+    /// Drops the retained messages before the first that has unsent shards.
+    pub fn release_sent_messages(&mut self) {
+        let sent_messages = self.retained.iter().take_while(|it| !it.is_unfinished());
+        self.release_messages(self.first_retained_id + sent_messages.count() as u64);
+    }
+
     fn find_index(&self, id: u64) -> Option<usize> {
         let index = usize::try_from(id.checked_sub(self.first_retained_id)?).ok()?;
         (index < self.retained.len()).then_some(index)

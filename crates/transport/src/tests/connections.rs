@@ -48,6 +48,39 @@ fn a_link_returns_after_a_pause() {
     assert_recovery(&mut world, ms(100));
 }
 
+/// A starved replica reads its sockets that rarely.
+#[test]
+fn a_peer_that_runs_every_700_ms_loses_no_message() {
+    let mut world = World::connect(2, DISTANT);
+    let start = world.read_clock();
+    for _ in 0..10 {
+        world.paused = Some(1);
+        world.run_ticks(&[(0, 1)], 3_000, ms(700));
+        world.paused = None;
+        world.run_ticks(BOTH_WAYS, 3_000, ms(2));
+    }
+    world.run_for(ms(100));
+    assert_below(world.find_delay(Vote, start, 1.0), ms(730));
+    assert_below(world.find_delay(Set, start, 1.0), ms(730));
+}
+
+/// The replies to a dial can be read together with the feedback that makes the dial needless.
+#[test]
+fn a_connection_that_responds_again_is_not_replaced() {
+    let mut world = World::connect(2, DISTANT);
+    world.paused = Some(1);
+    world.run_for(ms(400));
+    world.paused = None;
+    world.run_for(ms(1));
+    world.paused = Some(0);
+    let start = world.read_clock();
+    world.run_ticks(&[(1, 0)], 3_000, ms(50));
+    world.paused = None;
+    world.run_ticks(&[(1, 0)], 3_000, ms(200));
+    world.run_for(ms(100));
+    assert_below(world.find_delay(Vote, start, 1.0), ms(60));
+}
+
 #[test]
 fn an_idle_link_stays_up_at_any_distance() {
     for round_trip_ms in [0, 450] {
