@@ -282,7 +282,8 @@ impl ClusterConfig {
             return self.change_layout(self.initial().load_layout()?);
         }
         let path = self.path.with_file_name(ClusterDirectory::LAYOUT_FILE);
-        let layout = Layout::load(&path).map_err(|error| ConfigError::new(&self.path, error))?;
+        let layout = Layout::load_known(&path, self.layout_digest.0)
+            .map_err(|error| ConfigError::new(&self.path, error))?;
         let digest = Digest(layout.digest());
         if digest != self.layout_digest {
             let message = format!(

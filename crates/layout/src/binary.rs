@@ -36,6 +36,8 @@ use crate::{
 pub const BINARY_MAGIC: &[u8; 8] = b"VUMARALY";
 /// Slightly less than in a generated layout, so that a capacity derived from it suffices.
 const TYPICAL_BYTES_PER_BLOCK: u64 = 40;
+/// The encoding of the default [`BlockDetails`].
+const EMPTY_DETAILS: [u8; 8] = [0; 8];
 
 struct HashingWriter<W> {
     writer: W,
@@ -129,8 +131,13 @@ impl Layout {
     }
 }
 
-pub(crate) fn decode_binary(bytes: &[u8]) -> Result<Layout, FormatError> {
+/// A file with `known_digest` is the encoding of a valid layout, and skips the costly checks.
+pub(crate) fn decode_binary(
+    bytes: &[u8],
+    known_digest: Option<[u8; 32]>,
+) -> Result<Layout, FormatError> {
     let (mut body, digest) = bytes.split_last_chunk::<32>().unwrap_or((&[], &[0; 32]));
+    let is_known = known_digest == Some(*digest);
     if blake3::hash(body) != *digest {
         let reason = "does not match the content: the file is truncated or corrupt";
         let checksum = blake3::Hash::from(*digest).to_hex();
@@ -144,14 +151,26 @@ pub(crate) fn decode_binary(bytes: &[u8]) -> Result<Layout, FormatError> {
     }
     let mut builder = LayoutBuilder::with_capacity(bytes.len() as u64 / TYPICAL_BYTES_PER_BLOCK);
     for _ in 0..read_value::<u32>(reader)? {
-        builder.add_boundary(Point::from_dm(read_value(reader)?))?;
+        let position_dm = [read_integer(reader)?, read_integer(reader)?].map(u32::cast_signed);
+        match is_known {
+            true => builder.push_boundary(position_dm),
+            false => builder.add_boundary(Point::from_dm(position_dm))?,
+        };
     }
+    let mut links = Vec::new();
     for _ in 0..read_value::<u32>(reader)? {
-        let (name, length_m, is_platform, links): (String, u32, bool, Vec<(u32, u32)>) =
-            read_value(reader)?;
-        let block = builder.add_block(&name, length_m, &links)?;
+        let (name, length_m) = (read_text(reader)?, read_integer(reader)?);
+        let is_platform: bool = read_value(reader)?;
+        links.clear();
+        for _ in 0..read_integer(reader)? {
+            links.push((read_integer(reader)?, read_integer(reader)?));
+        }
+        let block = match is_known {
+            true => builder.push_block(name, length_m, &links)?,
+            false => builder.add_block(name, length_m, &links)?,
+        };
         // Otherwise the file's digest would differ from that of the layout's own encoding.
-        if builder.layout.block_name(block) != name {
+        if !is_known && builder.layout.block_name(block) != name {
             let field = format!("blocks[{block}].name");
             return Err(LayoutError::new(field, name, "must be in Unicode NFC").into());
         }
@@ -185,14 +204,23 @@ pub(crate) fn decode_binary(bytes: &[u8]) -> Result<Layout, FormatError> {
             builder.set_border(number, border)?;
         }
         for block in builder.layout.blocks() {
-            builder.set_details(block, read_value::<BlockDetails>(reader)?)?;
+            if let Some(rest) = reader.strip_prefix(&EMPTY_DETAILS) {
+                *reader = rest;
+            } else if is_known {
+                builder.insert_details(block, read_value(reader)?);
+            } else {
+                builder.set_details(block, read_value::<BlockDetails>(reader)?)?;
+            }
         }
     }
     if !reader.is_empty() {
         return Err(LayoutError::new("trailing_byte_count", reader.len(), "must be 0").into());
     }
-    let mut layout = builder.build_stored()?;
-    if version == 1 {
+    let mut layout = match is_known {
+        true => builder.layout,
+        false => builder.build_stored()?,
+    };
+    if is_known || version == 1 {
         layout.digest = (*digest).into();
     } else if layout.digest() != *digest {
         let reason =
@@ -205,4 +233,26 @@ pub(crate) fn decode_binary(bytes: &[u8]) -> Result<Layout, FormatError> {
 fn read_value<T: BorshDeserialize>(reader: &mut &[u8]) -> Result<T, FormatError> {
     T::deserialize(reader)
         .map_err(|error| FormatError::Malformed(format!("invalid binary layout: {error}")))
+}
+
+/// Like [`read_value`], at a fraction of its cost.
+#[inline]
+fn read_integer(reader: &mut &[u8]) -> Result<u32, FormatError> {
+    let Some((bytes, rest)) = reader.split_first_chunk() else {
+        return read_value(reader);
+    };
+    *reader = rest;
+    Ok(u32::from_le_bytes(*bytes))
+}
+
+/// Reads a `String` without copying it.
+#[inline]
+fn read_text<'a>(reader: &mut &'a [u8]) -> Result<&'a str, FormatError> {
+    let byte_count = read_integer(reader)? as usize;
+    let text = (reader.split_off(..byte_count)).and_then(|bytes| str::from_utf8(bytes).ok());
+    text.ok_or_else(|| {
+        FormatError::Malformed(format!(
+            "invalid binary layout: a name of byte_count={byte_count} is truncated or not UTF-8"
+        ))
+    })
 }

@@ -50,9 +50,15 @@ impl LayoutBuilder {
     pub fn add_boundary(&mut self, position: Point) -> Result<u32, LayoutError> {
         let number = self.layout.boundary_count();
         let position_dm = convert_position(position, format_args!("boundaries[{number}]"))?;
+        Ok(self.push_boundary(position_dm))
+    }
+
+    /// Like [`Self::add_boundary`], for a position that is known to be valid.
+    #[inline]
+    pub(crate) fn push_boundary(&mut self, position_dm: [i32; 2]) -> u32 {
         self.layout.positions_dm.push(position_dm);
         self.layout.entered_blocks.extend([NO_BLOCK; 2]);
-        Ok(number)
+        self.layout.boundary_count() - 1
     }
 
     /// Adds a block. Each link `(a, b)` is a pair of boundary numbers. It adds the segment from `a`
@@ -78,9 +84,21 @@ impl LayoutBuilder {
         if !(1..=MAX_STORED_LINKS_PER_BLOCK).contains(&links.len()) {
             return Err(create_link_count_error(block, links.len()));
         }
+        self.push_block(name, length_m, links)
+    }
+
+    /// Like [`Self::add_block`], but checks only the links.
+    #[inline]
+    pub(crate) fn push_block(
+        &mut self,
+        name: &str,
+        length_m: u32,
+        links: &[(u32, u32)],
+    ) -> Result<BlockId, LayoutError> {
+        let block = BlockId(self.layout.block_count());
         for (index, &(from, to)) in links.iter().enumerate() {
             self.add_link(block, from, to).map_err(|reason| {
-                let field = field(&format!("links[{index}]"));
+                let field = format!("blocks[{block}].links[{index}]");
                 match [from, to].map(|number| self.boundary_names.get(number)) {
                     [Some(from), Some(to)] => LayoutError::new(field, [from, to], reason),
                     _ => LayoutError::new(field, [from, to], reason),
@@ -187,6 +205,7 @@ impl LayoutBuilder {
         Ok(())
     }
 
+    #[inline]
     fn add_link(&mut self, block: BlockId, from: u32, to: u32) -> Result<(), String> {
         if from == to {
             return Err("a link must join two different boundaries".into());
@@ -200,6 +219,7 @@ impl LayoutBuilder {
     }
 
     /// Returns the direction of boundary `number` that leads into `block`.
+    #[inline]
     fn attach_boundary(&mut self, block: BlockId, number: u32) -> Result<u32, String> {
         let layout = &mut self.layout;
         let boundary_count = layout.boundary_count();

@@ -174,10 +174,16 @@ impl LayoutBuilder {
         if details == BlockDetails::default() {
             return Ok(());
         }
-        let layout = &mut self.layout;
-        let boundary_pairs = Vec::from_iter(layout.block_links(block));
+        let boundary_pairs = Vec::from_iter(self.layout.block_links(block));
         let details = (details.normalize(&boundary_pairs))
             .map_err(|error| error.prefix_field(format_args!("blocks[{block}]")))?;
+        self.insert_details(block, details);
+        Ok(())
+    }
+
+    /// Like [`Self::set_details`], for `details` that are known to be valid and canonical.
+    pub(crate) fn insert_details(&mut self, block: BlockId, details: BlockDetails) {
+        let layout = &mut self.layout;
         layout.switches.insert_list(block.index(), details.switches);
         for (segment, link) in layout.block_segments(block).step_by(2).zip(details.links) {
             if !link.curve_dm.is_empty() {
@@ -190,7 +196,6 @@ impl LayoutBuilder {
                     .copy_from_slice(&link.line_speeds_kmh);
             }
         }
-        Ok(())
     }
 }
 
