@@ -206,6 +206,11 @@ impl NamedFile {
             .describe_failure("write", &self.path)
     }
 
+    /// See [`File::prefetch_content`].
+    pub fn prefetch_content(&self) {
+        self.file.prefetch_content();
+    }
+
     /// See [`File::bypass_page_cache`].
     pub fn into_uncached(self) -> Self {
         self.file.bypass_page_cache();

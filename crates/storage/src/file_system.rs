@@ -37,6 +37,8 @@ pub trait File: Send + Sync {
     fn get_size(&self) -> io::Result<u64>;
     /// Fills `buffer` from `offset`.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Starts reading the whole file into the page cache, and does not wait for it.
+    fn prefetch_content(&self) {}
     /// Writes all of `bytes` at `offset`. A gap beyond the previous end reads as zeros.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Lets later writes bypass the page cache where that is possible, so that each passes only its
@@ -165,6 +167,11 @@ impl File for fs::File {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.read_exact_at(buffer, offset)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn prefetch_content(&self) {
+        _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::WillNeed);
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

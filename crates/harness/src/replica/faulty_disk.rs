@@ -159,6 +159,10 @@ impl File for FaultyDisk<TrackedFile> {
         self.inner.file.write_at(offset, bytes)
     }
 
+    fn prefetch_content(&self) {
+        self.inner.file.prefetch_content();
+    }
+
     fn bypass_page_cache(&self) {
         self.inner.file.bypass_page_cache();
     }

@@ -8,6 +8,9 @@ use super::{LogRecord, SegmentIndex};
 use crate::envelope::{NamedFile, Volume};
 use crate::error::ReadError;
 
+/// The disk reads this many segments while one is verified. Writes leave none in the page cache.
+const PREFETCHED_SEGMENT_COUNT: usize = 4;
+
 pub(super) struct RecoveredLog {
     pub records: Vec<LogRecord>,
     pub index: SegmentIndex,
@@ -46,9 +49,15 @@ fn scan_log(volume: &Volume, manifest: &Manifest) -> Result<RecoveredLog, ReadEr
     // The sectors found so far of the write that starts at `log.end_position`.
     let mut write_payload = Vec::new();
     let mut segment = vec![0; manifest.get_segment_bytes()];
-    for (segment_index, &file_id) in (manifest.get_first_segment()..).zip(&manifest.file_ids) {
-        let name = manifest.format_file_name(file_id);
-        let file = volume.open_file(&name)?;
+    let names = Vec::from_iter((manifest.file_ids.iter()).map(|id| manifest.format_file_name(*id)));
+    let files: Vec<_> =
+        (names.iter().map(|name| volume.open_file(name))).collect::<Result<_, _>>()?;
+    (files.iter().take(PREFETCHED_SEGMENT_COUNT)).for_each(NamedFile::prefetch_content);
+    for (index, (name, file)) in names.iter().zip(&files).enumerate() {
+        if let Some(later_file) = files.get(index + PREFETCHED_SEGMENT_COUNT) {
+            later_file.prefetch_content();
+        }
+        let segment_index = manifest.get_first_segment() + index as u64;
         let size = file.get_size()?;
         if size != segment.len() as u64 {
             return Err(ReadError::Corrupt(format!(
@@ -96,8 +105,8 @@ fn scan_log(volume: &Volume, manifest: &Manifest) -> Result<RecoveredLog, ReadEr
                 log.torn_positions.clear();
             }
         }
-        log.files.push(file);
     }
+    log.files = files;
     // Pruning keeps the newest write.
     if manifest.first_position > 0 && log.last_write.is_empty() {
         return Err(ReadError::Corrupt(format!(

@@ -324,6 +324,10 @@ impl File for PowerLossFile {
         self.inode.file.read_exact_at(buffer, offset)
     }
 
+    fn prefetch_content(&self) {
+        self.inode.file.prefetch_content();
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let _power = self.state.power.read();
         let mut writes = self.inode.writes.lock();
