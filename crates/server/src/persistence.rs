@@ -34,6 +34,15 @@ pub struct StoredState {
 
 /// Verifies and decodes the log and the newest snapshot of `directory`.
 pub fn read_data_directory(directory: &DataDirectory) -> Result<StoredState> {
+    let log = read_log(directory)?;
+    let snapshot = load_newest_snapshot(&directory.get_snapshot_store())?;
+    Ok(StoredState { snapshot, log })
+}
+
+/// Returns [`StoredState::log`].
+pub(crate) fn read_log(
+    directory: &DataDirectory,
+) -> Result<Result<(WriteAheadLog, Vec<LogRecord>), LogLoss>> {
     let log = match directory.open_log(LogOptions::default())? {
         LogState::Lost(loss) => Err(loss),
         LogState::Intact { log, records } => {
@@ -47,20 +56,16 @@ pub fn read_data_directory(directory: &DataDirectory) -> Result<StoredState> {
             Ok((log, decoded.into_iter().flatten().collect()))
         }
     };
-    let snapshot = directory
-        .get_snapshot_store()
-        .load_newest_snapshot()?
-        .map(decode_snapshot)
-        .transpose()?;
-    Ok(StoredState { snapshot, log })
+    Ok(log)
+}
+
+fn load_newest_snapshot(store: &SnapshotStore) -> Result<Option<SnapshotImage>> {
+    (store.load_newest_snapshot()?.map(decode_snapshot)).transpose()
 }
 
 /// Returns the valid snapshots below `height` that a replica serves: the oldest, which is the last
 /// one that it knows to be stable, and the newest ones.
-pub(crate) fn load_older_snapshots(
-    store: &SnapshotStore,
-    height: u64,
-) -> Result<Vec<Arc<SnapshotImage>>> {
+fn load_older_snapshots(store: &SnapshotStore, height: u64) -> Result<Vec<Arc<SnapshotImage>>> {
     let mut heights = store.list_heights()?;
     heights.retain(|other| *other < height);
     while heights.len() >= MAX_IMAGE_COUNT {
@@ -110,6 +115,16 @@ pub(crate) fn choose_start_snapshot(
     cluster: &ClusterConfig,
 ) -> Result<Arc<SnapshotImage>> {
     Ok(Arc::new(stored.map_or_else(|| cluster.load_genesis(), Ok)?))
+}
+
+/// Returns the state to start from, and the older snapshots.
+pub(crate) fn load_start_snapshots(
+    store: &SnapshotStore,
+    cluster: &ClusterConfig,
+) -> Result<(Arc<SnapshotImage>, Vec<Arc<SnapshotImage>>)> {
+    let newest = choose_start_snapshot(load_newest_snapshot(store)?, cluster)?;
+    let older = load_older_snapshots(store, newest.checkpoint.batch.height)?;
+    Ok((newest, older))
 }
 
 #[cfg(test)]

@@ -1,8 +1,10 @@
 //! Loads a replica's files, connects its threads and runs them.
 
 use std::os::fd::AsFd;
+use std::panic::resume_unwind;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -31,10 +33,7 @@ use crate::metrics::Metrics;
 use crate::node_requester::NodeRequester;
 use crate::ordering::OrderingThread;
 use crate::peer::{PeerEndpoint, PeerLinks};
-use crate::persistence::{
-    choose_start_snapshot, get_storage_identity, load_older_snapshots, read_data_directory,
-    replace_lost_log,
-};
+use crate::persistence::{get_storage_identity, load_start_snapshots, read_log, replace_lost_log};
 use crate::reconfiguration::{ConfigurationThread, load_chain, load_cluster};
 use crate::service::ServiceThread;
 use crate::socket::bind_listener;
@@ -95,22 +94,26 @@ fn recover_state(
     let identity = get_storage_identity(cluster, config.replica_index);
     let mut directory = DataDirectory::open(file_system, &config.data_directory, identity)?;
     cluster.pin_public_keys(&config.data_directory)?;
-    let stored = read_data_directory(&directory)?;
-    let (log, records) = stored.log.or_else(|loss| {
+    let store = directory.get_snapshot_store();
+    let (stored_log, snapshots) = thread::scope(|scope| {
+        let snapshots = scope.spawn(|| load_start_snapshots(&store, cluster));
+        (read_log(&directory), snapshots.join())
+    });
+    let stored_log = stored_log?;
+    let (snapshot, older_snapshots) = snapshots.unwrap_or_else(|panic| resume_unwind(panic))?;
+    let (log, records) = stored_log.or_else(|loss| {
         tracing::warn!(%loss, "the vote history is lost: recovering from peers");
         replace_lost_log(&mut directory)
     })?;
-    let snapshot = choose_start_snapshot(stored.snapshot, cluster)?;
     tracing::info!(
         snapshot_height = snapshot.checkpoint.batch.height,
         record_count = records.len(),
         "data directory is open"
     );
-    let store = directory.get_snapshot_store();
     let start = StartState {
         has_version_1_genesis: !records.iter().any(LogRecord::follows_first_period)
             && read_snapshot_version(&cluster.load_genesis()?) == Some(1),
-        older_snapshots: load_older_snapshots(&store, snapshot.checkpoint.batch.height)?,
+        older_snapshots,
         upgrade: create_upgrade_start(last_upgrade, &snapshot, cluster.epoch),
         snapshot: Some(snapshot),
         records,
@@ -143,7 +146,25 @@ fn start_threads(
     if let Some(wrap_implementation) = hooks.wrap_implementation {
         implementation = wrap_implementation(implementation);
     }
-    let authority_configuration = cluster.load_initial_configuration()?;
+    let identity = Identity {
+        cluster: cluster.initial().to_cluster(),
+        replica,
+        signer: Arc::new(keys.to_signing_key()),
+    };
+    let assignment = config.devices.plan_threads(&cluster.roster);
+    let device_thread_count = assignment.thread_count;
+    // Only execution needs the layout, so the links and the start-up rule do not wait for it.
+    let (executor_cluster, executor_identity) = (cluster.clone(), identity.clone());
+    let executor = thread::Builder::new()
+        .name("layout".into())
+        .spawn(move || {
+            anyhow::Ok(Executor::new(
+                executor_identity,
+                executor_cluster.load_initial_configuration()?,
+                implementation,
+                device_thread_count.into(),
+            ))
+        })?;
     let max_connection_count = reserve_connections(config.devices.max_connection_count);
     let public_key = keys.to_signing_key().public_key();
     let file_system = hooks.file_system.expect("run_replica() sets it");
@@ -177,18 +198,11 @@ fn start_threads(
     let device_listener = bind("device", config.listen.device, entry.addresses.device)?;
     let follower_listener = bind("follower", config.listen.follower, entry.addresses.follower)?;
     let http_listener = bind("http", config.listen.http, entry.addresses.http)?;
-    let assignment = config.devices.plan_threads(&cluster.roster);
-    let device_thread_count = assignment.thread_count;
     tracing::info!(
         %replica, version = vumara_service::get_version(), cluster_id = %cluster.cluster_id, epoch = cluster.epoch, implementation = entry.implementation,
         device_thread_count, max_connection_count, http = %http_listener.local_addr()?, "replica is starting"
     );
 
-    let identity = Identity {
-        cluster: cluster.initial().to_cluster(),
-        replica,
-        signer: Arc::new(keys.to_signing_key()),
-    };
     let clock = Clock::start();
     let metrics = Arc::new(Metrics::default());
     let snapshot_chain =
@@ -386,24 +400,44 @@ fn start_threads(
     threads.spawn_thread("service", |shutdown| service.run(shutdown))?;
 
     let relay_commands = Arc::new(Inbox::new(RELAY_QUEUE_BYTES));
+    let ordering = OrderingThread {
+        clock,
+        wall_clock,
+        poll,
+        node,
+        links,
+        log,
+        inputs: shared.inputs,
+        flow: Arc::clone(&shared.flow),
+        commands: command_sender,
+        relay_commands: Arc::clone(&relay_commands),
+        execution_events,
+        snapshots: Arc::clone(&snapshots),
+        follower_requests,
+        status: Arc::clone(&status),
+        archive,
+        upgrade_channels,
+        pending_prunes: Default::default(),
+    };
+    threads.spawn_thread("ordering", |shutdown| {
+        ordering.run(hooks.peer_interceptor, shutdown)
+    })?;
+
     let execution = ExecutionThread {
         clock,
-        executor: Executor::new(
-            identity,
-            authority_configuration,
-            implementation,
-            device_thread_count.into(),
-        ),
+        executor: executor
+            .join()
+            .unwrap_or_else(|panic| resume_unwind(panic))?,
         schedule,
         is_key_retired,
         commands,
         arrivals: shared.arrivals,
-        flow: Arc::clone(&shared.flow),
-        relay_commands: Arc::clone(&relay_commands),
+        flow: shared.flow,
+        relay_commands,
         events,
         mailboxes,
-        snapshots: Arc::clone(&snapshots),
-        status: Arc::clone(&status),
+        snapshots,
+        status,
         metrics: Arc::clone(&metrics),
     };
     let before_execution = hooks.before_execution.unwrap_or_else(|| Box::new(|_| {}));
@@ -414,29 +448,6 @@ fn start_threads(
     vumara_allocator::reserve_memory(
         cluster.roster.device_count() as usize * RESERVED_BYTES_PER_DEVICE,
     )?;
-
-    let ordering = OrderingThread {
-        clock,
-        wall_clock,
-        poll,
-        node,
-        links,
-        log,
-        inputs: shared.inputs,
-        flow: shared.flow,
-        commands: command_sender,
-        relay_commands,
-        execution_events,
-        snapshots,
-        follower_requests,
-        status,
-        archive,
-        upgrade_channels,
-        pending_prunes: Default::default(),
-    };
-    threads.spawn_thread("ordering", |shutdown| {
-        ordering.run(hooks.peer_interceptor, shutdown)
-    })?;
     Ok(upgrader)
 }
 
