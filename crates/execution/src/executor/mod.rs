@@ -274,6 +274,7 @@ impl Executor {
             &self.configuration,
             &self.implementation,
             image,
+            true,
         ) {
             Ok(state) => {
                 self.notifier.reset_pacer();

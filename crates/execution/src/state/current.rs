@@ -8,12 +8,13 @@ use super::table::DeviceTable;
 use super::{ExecutedBatch, LastAnswers, batch};
 use crate::watcher::{Context, Watcher, WatcherGuard};
 use crate::{ExecutionError, Implementation};
+use std::panic::resume_unwind;
 use std::sync::Arc;
-use vumara_authority::{Authority, Configuration, Layout, SafetyMonitor};
+use vumara_authority::{Authority, Configuration, Layout, SafetyMonitor, Ticket};
 use vumara_change::Configurations;
 use vumara_protocol::{Batch, BatchId, Cluster, DeviceId, DeviceRoster, LayoutTag, SnapshotImage};
 
-/// From this size on, execution would pause for several milliseconds to copy the state by itself.
+/// From this size on, execution would pause for several milliseconds to copy or restore the state by itself.
 const MIN_PARALLEL_COPY_DEVICE_COUNT: u32 = 1 << 18;
 
 pub(super) struct CurrentState {
@@ -29,7 +30,7 @@ pub(super) struct CurrentState {
     pub(super) table: Arc<DeviceTable>,
     pub(super) last_answers: LastAnswers,
     pub(super) authority: Box<dyn Authority>,
-    /// See [`RulesVersion::restore_rules`].
+    /// See [`RulesVersion::restore_monitor`].
     pub(super) monitor: Option<SafetyMonitor>,
     pub(super) configurations: Configurations,
     /// See [`list_retired_flags`].
@@ -50,6 +51,18 @@ pub(super) fn list_retired_flags(layout: &Layout) -> Vec<bool> {
     flags
 }
 
+fn restore_watcher(
+    context: &Context<'_>,
+    configuration: &Configuration,
+    tickets: &[Ticket],
+    last_answers: &LastAnswers,
+) -> Watcher {
+    let devices = (context.roster.initial_counts()[0]..).map(DeviceId);
+    let decisions = (devices.zip(last_answers))
+        .filter_map(|(device, answer)| Some((device, answer.as_ref()?.get_decision())));
+    Watcher::restore(context, configuration, tickets, decisions)
+}
+
 impl CurrentState {
     /// See [`super::StateMachine::restore_into`].
     pub(super) fn restore(
@@ -58,6 +71,7 @@ impl CurrentState {
         initial: &Configuration,
         implementation: &Implementation,
         image: &SnapshotImage,
+        has_watcher: bool,
     ) -> Result<Self, ExecutionError> {
         use ExecutionError::InvalidSnapshot;
         let (reader, changes) = ImageReader::open(image).map_err(InvalidSnapshot)?;
@@ -72,8 +86,39 @@ impl CurrentState {
             })
             .map_err(InvalidSnapshot)?;
         let (configuration, snapshot) = (state.configuration, state.snapshot);
-        let (authority, monitor) =
-            (state.version).restore_rules(implementation, &configuration, &snapshot);
+        let restore_monitor = || {
+            let monitor = state.version.restore_monitor(&configuration, &snapshot);
+            let (height, mut watcher) = (image.checkpoint.batch.height, WatcherGuard::default());
+            if let Some(monitor) = monitor.as_ref().filter(|_| has_watcher) {
+                let context = Context {
+                    layout: &configuration.layout,
+                    roster: &roster,
+                    table: &table,
+                    monitor,
+                    time_ms: state.clock.get_time_ms(height),
+                };
+                watcher.start_watcher(height, || {
+                    let answers = &state.last_answers;
+                    restore_watcher(&context, &configuration, &snapshot.tickets, answers)
+                });
+            }
+            (monitor, watcher)
+        };
+        let restore_authority =
+            || (state.version).restore_authority(implementation, &configuration, &snapshot);
+        let (authority, (monitor, watcher)) =
+            if roster.device_count() < MIN_PARALLEL_COPY_DEVICE_COUNT {
+                (restore_authority(), restore_monitor())
+            } else {
+                std::thread::scope(|scope| {
+                    let monitor = scope.spawn(restore_monitor);
+                    let authority = restore_authority();
+                    (
+                        authority,
+                        monitor.join().unwrap_or_else(|it| resume_unwind(it)),
+                    )
+                })
+            };
         Ok(Self {
             version: state.version,
             roster,
@@ -88,7 +133,7 @@ impl CurrentState {
             retired_flags: list_retired_flags(&configuration.layout),
             configuration,
             configurations,
-            watcher: WatcherGuard::default(),
+            watcher,
         })
     }
 
@@ -117,11 +162,8 @@ impl CurrentState {
                 monitor,
                 time_ms: self.clock.get_time_ms(self.last_batch.height),
             };
-            let devices = (self.roster.initial_counts()[0]..).map(DeviceId);
-            let decisions = (devices.zip(&self.last_answers))
-                .filter_map(|(device, answer)| Some((device, answer.as_ref()?.get_decision())));
             let tickets = self.authority.export_snapshot().tickets;
-            Watcher::restore(&context, &self.configuration, &tickets, decisions)
+            restore_watcher(&context, &self.configuration, &tickets, &self.last_answers)
         });
     }
 

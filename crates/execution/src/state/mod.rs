@@ -139,16 +139,18 @@ impl StateMachine {
         image: &SnapshotImage,
     ) -> Result<Self, ExecutionError> {
         let table = DeviceTable::new(get_roster(configuration).device_count());
-        Self::restore_into(table, cluster, configuration, implementation, image)
+        Self::restore_into(table, cluster, configuration, implementation, image, false)
     }
 
-    /// Overwrites the sessions in `table`, and keeps its routes.
+    /// Overwrites the sessions in `table`, and keeps its routes. `has_watcher` saves the time of
+    /// [`Self::start_watcher`].
     pub(crate) fn restore_into(
         table: Arc<DeviceTable>,
         cluster: &Arc<Cluster>,
         configuration: &Configuration,
         implementation: &Implementation,
         image: &SnapshotImage,
+        has_watcher: bool,
     ) -> Result<Self, ExecutionError> {
         let state = catch_panic(|| {
             Ok(match vumara_migration::read_released_version(image) {
@@ -156,8 +158,15 @@ impl StateMachine {
                     Replay::restore(&table, cluster, configuration, implementation, image)?.into(),
                 ),
                 None => State::Current(
-                    CurrentState::restore(&table, cluster, configuration, implementation, image)?
-                        .into(),
+                    CurrentState::restore(
+                        &table,
+                        cluster,
+                        configuration,
+                        implementation,
+                        image,
+                        has_watcher,
+                    )?
+                    .into(),
                 ),
             })
         })?;

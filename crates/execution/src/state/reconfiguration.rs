@@ -109,8 +109,9 @@ impl CurrentState {
     }
 
     pub(super) fn import_snapshot(&mut self, snapshot: &Snapshot) {
-        (self.authority, self.monitor) =
-            (self.version).restore_rules(&self.implementation, &self.configuration, snapshot);
+        self.authority =
+            (self.version).restore_authority(&self.implementation, &self.configuration, snapshot);
+        self.monitor = self.version.restore_monitor(&self.configuration, snapshot);
     }
 
     fn list_devices(&self, first_device: DeviceId) -> ClusterReply {

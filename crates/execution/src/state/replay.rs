@@ -106,6 +106,7 @@ impl Replay {
             &self.initial,
             &self.implementation,
             &image,
+            false,
         )
     }
 

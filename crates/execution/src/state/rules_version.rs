@@ -20,20 +20,25 @@ pub(super) enum RulesVersion {
 impl RulesVersion {
     pub(super) const CURRENT: Self = Self::V5;
 
-    /// The monitor knows only the current rules, and would veto the replies of earlier ones.
-    pub(super) fn restore_rules(
+    pub(super) fn restore_authority(
         self,
         implementation: &Implementation,
         configuration: &Configuration,
         snapshot: &Snapshot,
-    ) -> (Box<dyn Authority>, Option<SafetyMonitor>) {
+    ) -> Box<dyn Authority> {
         match self {
-            Self::V4 => (version_4::restore(configuration, snapshot), None),
-            Self::V5 => (
-                implementation.restore(configuration, snapshot),
-                Some(SafetyMonitor::restore(configuration, snapshot)),
-            ),
+            Self::V4 => version_4::restore(configuration, snapshot),
+            Self::V5 => implementation.restore(configuration, snapshot),
         }
+    }
+
+    /// The monitor knows only the current rules, and would veto the replies of earlier ones.
+    pub(super) fn restore_monitor(
+        self,
+        configuration: &Configuration,
+        snapshot: &Snapshot,
+    ) -> Option<SafetyMonitor> {
+        (self == Self::CURRENT).then(|| SafetyMonitor::restore(configuration, snapshot))
     }
 
     #[inline]
