@@ -5,8 +5,9 @@
 //! returning replicas. The batch of every 16th tick gets such a certificate too, which only
 //! observers use.
 //!
-//! **Checkpoints.** At the first period's end in every 8 s or 4,096 ticks, and within 512 ticks of a key
-//! proposal, a replica copies its state. Another thread syncs the copy, and then the replica signs its root.
+//! **Checkpoints.** At the first period's end in every 8 s or 4,096 ticks, after one input per device
+//! (at least 500,000), and within 512 ticks of a key proposal, a replica copies its state. Another
+//! thread syncs the copy, and then the replica signs its root.
 //! Three signatures certify a checkpoint, and five allow pruning the log. A replica whose root
 //! differs stops answering, and restores its state. It keeps and serves at most 5 snapshots,
 //! also after a restart or a replacement of its key. A new key's link gets its certificate only
@@ -59,6 +60,9 @@ use vumara_protocol::{
 
 /// The most ticks between two checkpoints. Batch time stands still while ticks include under 5 sets.
 const MAX_CHECKPOINT_TICKS: u64 = 4_096;
+/// A checkpoint also follows this many inputs, or one per device if that is more. A start replays
+/// them in about 0.3 s, and they cost the running replica about 20 times as much as a snapshot.
+const MIN_CHECKPOINT_INPUT_COUNT: u64 = 500_000;
 /// Measures the checkpoint interval after batch time has fallen. Settings may differ among replicas.
 const NOMINAL_TICK_MS: u64 = 8;
 /// After a command that may replace a key, a checkpoint follows the next multiple of this tick. A
@@ -94,6 +98,8 @@ pub(crate) struct BatchPipeline {
     pub(crate) archived_height: u64,
     /// The last dispatched or restored batch that has a snapshot.
     last_checkpoint: BatchId,
+    /// In the batches that were dispatched since then.
+    dispatched_input_count: u64,
     /// Whether the log or the batches exceed their limit, and `last_checkpoint` can become stable.
     pub(crate) must_prune: bool,
     /// Whether a batch that was dispatched since the last checkpoint may replace a key.
@@ -137,6 +143,7 @@ impl BatchPipeline {
             snapshot_height: base.batch.height,
             archived_height: u64::MAX,
             last_checkpoint: BatchId::default(),
+            dispatched_input_count: 0,
             must_prune: false,
             has_key_command: false,
             pending_changes: VecDeque::new(),
@@ -329,6 +336,7 @@ impl BatchPipeline {
             && let Some(batch) = self.chain.get_batch(height).cloned()
         {
             self.execution.record_dispatched(now, batch.id());
+            self.dispatched_input_count += u64::from(batch.inputs().input_count);
             let is_checkpoint = self.record_period_end(batch.id());
             outbox.push_command(ExecutionCommand::Execute {
                 batch,
@@ -355,23 +363,29 @@ impl BatchPipeline {
         let get_interval = |batch: BatchId| batch.time_ms / self.checkpoint_interval_ms;
         let (interval, last_interval) = (get_interval(batch), get_interval(self.last_checkpoint));
         let tick_count = batch.tick.saturating_sub(self.last_checkpoint.tick);
+        let device_count = self.identity.cluster.roster.device_count();
         // Faulty replicas can move batch time back and forth between the clocks of correct ones.
         let is_checkpoint = interval > last_interval
             || (interval < last_interval
                 && tick_count * NOMINAL_TICK_MS >= self.checkpoint_interval_ms)
             || tick_count >= MAX_CHECKPOINT_TICKS
+            || self.dispatched_input_count >= MIN_CHECKPOINT_INPUT_COUNT.max(device_count.into())
             || (self.has_key_command && batch.tick.is_multiple_of(KEY_CHECKPOINT_TICKS));
         if is_checkpoint {
-            self.has_key_command = false;
-            self.last_checkpoint = batch;
+            self.record_checkpoint(batch);
         }
         is_checkpoint
     }
 
+    fn record_checkpoint(&mut self, batch: BatchId) {
+        self.last_checkpoint = batch;
+        self.dispatched_input_count = 0;
+        self.has_key_command = false;
+    }
+
     fn restore_state(&mut self, image: Arc<SnapshotImage>, outbox: &mut Outbox) {
         let batch = image.checkpoint.batch;
-        self.last_checkpoint = batch;
-        self.has_key_command = false;
+        self.record_checkpoint(batch);
         self.execution.dispatched = Some(batch);
         self.execution.restored_height = batch.height;
         self.execution.pending_restore_count += 1;
@@ -442,8 +456,10 @@ impl BatchPipeline {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::test_support::create_identities;
+    use crate::test_support::{create_identities, create_report};
     use crate::timing::PERIOD_TICKS;
+    use vumara_protocol::Batch;
+    use vumara_protocol::input_codec::EncodedInputs;
 
     /// Returns the checkpoints of the first 10,000 ticks, as offsets from the first one.
     fn list_checkpoints(get_time_ms: impl Fn(u64) -> u64) -> Vec<u64> {
@@ -459,6 +475,44 @@ mod tests {
         };
         let offsets = (PERIOD_TICKS..10_000).step_by(PERIOD_TICKS as usize);
         offsets.filter(is_checkpoint).collect()
+    }
+
+    /// Returns the heights of the checkpoints in 512 batches with `input_count` inputs each, after a
+    /// start from the one at `start_height`.
+    fn list_checkpoint_heights(input_count: u32, start_height: u64) -> Vec<u64> {
+        let (identity, settings) = (create_identities().remove(0), Settings::default());
+        let outbox = &mut Outbox::new(identity.replica);
+        let start = BatchId {
+            height: start_height,
+            tick: FIRST_TICK + start_height,
+            ..BatchId::default()
+        };
+        let image = Arc::new(SnapshotImage::new(start, vec![0]));
+        let mut pipeline = BatchPipeline::new(identity, &settings, vec![], Some(image), outbox);
+        pipeline.handle_execution_event(0, ExecutionEvent::Restored(start), outbox);
+        let reports = Vec::from_iter((0..input_count).map(|device| create_report(device, 1)));
+        let (inputs, mut heights) = (EncodedInputs::encode(&reports), Vec::new());
+        for height in start_height + 1..=512 {
+            let (parent, tick) = (pipeline.chain.get_committed(), FIRST_TICK + height);
+            let batch = Batch::new(parent, tick, 0, Vec::new(), inputs.clone());
+            pipeline.chain.add_batch(Arc::new(batch));
+            let batch = pipeline.chain.commit_next().unwrap().id();
+            pipeline.dispatch_batches(0, None, outbox);
+            let executed = ExecutionEvent::Executed {
+                batch,
+                result: None,
+            };
+            pipeline.handle_execution_event(0, executed, outbox);
+            heights.extend((pipeline.last_checkpoint == batch).then_some(height));
+        }
+        heights
+    }
+
+    #[test]
+    fn checkpoints_bound_the_inputs_that_a_start_replays() {
+        assert_eq!(list_checkpoint_heights(900, 0), []);
+        assert_eq!(list_checkpoint_heights(3_000, 0), [192, 384]);
+        assert_eq!(list_checkpoint_heights(3_000, 192), [384]);
     }
 
     #[test]
