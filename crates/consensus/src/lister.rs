@@ -69,7 +69,7 @@ impl Lister {
                 Limits::new(&roster),
                 is_large.then(|| Share::new(own)),
             ),
-            window: ListingWindow::default(),
+            window: ListingWindow::new(roster.device_count()),
             set_sizes: SetSizes::default(),
             saturation: Saturation::new(Limits::new(&roster).max_set_inputs),
             throttle: Throttle::default(),

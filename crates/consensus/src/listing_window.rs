@@ -60,6 +60,16 @@ pub(crate) struct ListingWindow {
 }
 
 impl ListingWindow {
+    /// Starts with room for the inputs of 1 s. A start follows an outage, whose inputs would
+    /// otherwise wait for seconds until the measured rate has grown.
+    pub(crate) fn new(device_count: u32) -> Self {
+        Self {
+            mean_total_weight: u64::from(device_count) / 2,
+            mean_latency: TARGET_LATENCY,
+            ..Self::default()
+        }
+    }
+
     pub(crate) fn record_listed(
         &mut self,
         now: Micros,
@@ -184,6 +194,12 @@ mod tests {
             let room = window.compute_room(200 * INTERVAL).unwrap();
             assert_eq!(room >= 55 * 32, expected, "sync_duration={sync_duration}");
         }
+    }
+
+    #[test]
+    fn new_window_lists_an_input_of_every_device_within_the_target_latency() {
+        let window = ListingWindow::new(640_000);
+        assert_eq!(window.compute_burst_count(TARGET_LATENCY), 640_000);
     }
 
     #[test]
