@@ -7,6 +7,7 @@ mod read_queue;
 mod superseded;
 mod worker;
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -32,6 +33,8 @@ const ACCEPT_INTERVAL: Duration = Duration::from_millis(100);
 /// trip in which an admitted one supersedes its device's earlier one.
 const SLOT_TIMEOUT: Duration = Duration::from_millis(500);
 const SLOT_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// The most connections in one mailbox. Further ones stay in the listen backlog, and take no file.
+const MAX_ACCEPTED_COUNT: usize = 256;
 
 /// Raises the soft open-file limit, and returns how many of `configured_count` connections fit.
 pub(crate) fn reserve_connections(configured_count: usize) -> usize {
@@ -57,16 +60,11 @@ pub(crate) fn reserve_connections(configured_count: usize) -> usize {
         .max(1) as usize
 }
 
-#[derive(Default)]
-struct Deliveries {
-    answers: Outbox,
-    /// Each with its process-wide serial number.
-    connections: Vec<(u64, TcpStream)>,
-}
-
 /// What other threads give to one device thread.
 pub(crate) struct DeviceMailbox {
-    deliveries: Mutex<Deliveries>,
+    answers: Mutex<Outbox>,
+    /// Each with its process-wide serial number.
+    accepted: Mutex<VecDeque<(u64, TcpStream)>>,
     /// Ends the pause between two polls.
     has_answers: Condvar,
     /// Whether the thread may be blocked in a poll, which only `waker` ends.
@@ -79,12 +77,21 @@ pub(crate) struct DeviceMailbox {
 
 impl DeviceMailbox {
     pub fn post_answers(&self, answers: &mut Outbox) -> io::Result<()> {
-        self.deliveries.lock().answers.append(answers);
+        self.answers.lock().append(answers);
         if self.is_polling.load(Ordering::SeqCst) {
             return self.waker.wake();
         }
         self.has_answers.notify_one();
         Ok(())
+    }
+
+    fn post_connection(&self, serial: u64, stream: TcpStream) -> io::Result<()> {
+        self.connection_count.fetch_add(1, Ordering::Relaxed);
+        let mut accepted = self.accepted.lock();
+        accepted.push_back((serial, stream));
+        let is_first = accepted.len() == 1;
+        drop(accepted);
+        if is_first { self.waker.wake() } else { Ok(()) }
     }
 }
 
@@ -115,11 +122,12 @@ impl Acceptor {
             let counts =
                 (self.mailboxes.iter()).map(|it| it.connection_count.load(Ordering::Relaxed));
             let mailbox = &self.mailboxes[self.assignment.choose_thread(counts)];
-            mailbox.connection_count.fetch_add(1, Ordering::Relaxed);
             self.metrics.device_connections.inc();
             (serial, admitted_at) = (serial + 1, Instant::now());
-            mailbox.deliveries.lock().connections.push((serial, stream));
-            mailbox.waker.wake()?;
+            mailbox.post_connection(serial, stream)?;
+            while mailbox.accepted.lock().len() >= MAX_ACCEPTED_COUNT && !shutdown.is_requested() {
+                std::thread::sleep(SLOT_POLL_INTERVAL);
+            }
         }
         Ok(())
     }

@@ -9,13 +9,13 @@ use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token, Waker};
 use parking_lot::Mutex;
 use vumara_consensus::Micros;
-use vumara_execution::{Arrival, ConnectionId, DeviceEndpoint, Received};
+use vumara_execution::{Arrival, ConnectionId, DeviceEndpoint, Outbox, Received};
 use vumara_protocol::{Challenge, Input, InputList};
 
 use super::burst::{BurstWrite, MIN_WRITES_PER_THREAD, choose_writer_count, write_burst};
-use super::read_queue::ReadQueue;
+use super::read_queue::{ReadClass, ReadQueue};
 use super::superseded::ConnectionIndex;
-use super::{Deliveries, DeviceMailbox, FlowBoard};
+use super::{DeviceMailbox, FlowBoard};
 use crate::epoch::SharedStatements;
 use crate::hooks::{DeviceContext, DeviceInterceptor};
 use crate::inbox::Inbox;
@@ -36,6 +36,10 @@ const AUTHENTICATION_TIMEOUT_US: Micros = 3_000_000;
 /// What the kernel may hold unsent for a connection without a valid input.
 const MAX_UNAUTHENTICATED_UNSENT_BYTES: u32 = 8 << 10;
 const MAX_INTERCEPTED_BYTES: usize = 16 << 20;
+/// The most accepted connections in the read queue, which bounds what they add to each turn.
+const MAX_OPENING_COUNT: usize = 256;
+/// Large enough that one poll returns every ready connection, which [`Turn::Open`] relies on.
+const MAX_EVENT_COUNT: usize = 65_536;
 
 /// What all device threads share.
 #[derive(Clone)]
@@ -60,8 +64,18 @@ struct Connection {
     blocked_since: Option<Micros>,
     /// Whether the connection is in `ready` or `paused`.
     is_queued: bool,
+    class: ReadClass,
     /// With an interceptor, the output that has passed through it.
     intercepted_output: Vec<u8>,
+}
+
+/// An entry of the read queue.
+enum Turn {
+    Read(ConnectionId),
+    /// An accepted connection and its serial number. It passes through both queues of authenticated
+    /// connections. A client replaces a silent connection once a newer one gets its `Hello`, so
+    /// an earlier `Hello` would turn a backlog into ever more new connections.
+    Open(u64, TcpStream),
 }
 
 pub(crate) struct DeviceThread {
@@ -72,7 +86,12 @@ pub(crate) struct DeviceThread {
     interceptor: Option<Box<dyn DeviceInterceptor>>,
     /// By slot index, which is also the token.
     connections: Vec<Option<Connection>>,
-    ready: ReadQueue<ConnectionId>,
+    ready: ReadQueue<Turn>,
+    /// The number of [`Turn::Open`] in `ready`.
+    opening_count: usize,
+    events: Events,
+    answers: Outbox,
+    next_sweep: Micros,
     /// The connections that exceeded their rate, each with the time at which it may be read again.
     paused: Vec<(Micros, ConnectionId)>,
     received: Received,
@@ -92,7 +111,8 @@ impl DeviceThread {
     ) -> io::Result<Self> {
         let poll = Poll::new()?;
         let mailbox = Arc::new(DeviceMailbox {
-            deliveries: Default::default(),
+            answers: Default::default(),
+            accepted: Default::default(),
             has_answers: Default::default(),
             is_polling: AtomicBool::new(false),
             waker: Waker::new(poll.registry(), WAKER_TOKEN)?,
@@ -107,6 +127,10 @@ impl DeviceThread {
             interceptor,
             connections: Vec::new(),
             ready: ReadQueue::new(),
+            opening_count: 0,
+            events: Events::with_capacity(MAX_EVENT_COUNT),
+            answers: Outbox::default(),
+            next_sweep: 0,
             paused: Vec::new(),
             received: Received::default(),
             read_buffer: vec![0; READ_BUFFER_BYTES],
@@ -121,72 +145,83 @@ impl DeviceThread {
     }
 
     pub fn run(mut self, shutdown: &Shutdown) -> io::Result<()> {
-        let mut events = Events::with_capacity(1024);
-        let mut deliveries = Deliveries::default();
-        let mut next_sweep = 0;
         while !shutdown.is_requested() {
-            self.wait_for_work(&mut events)?;
-            let round_start = Instant::now();
-            let now = self.shared.clock.to_micros(round_start);
-            for event in &events {
-                if let Some(Some(connection)) = self.connections.get_mut(event.token().0) {
-                    connection.socket.record_event(event);
-                    if connection.socket.is_readable
-                        && !std::mem::replace(&mut connection.is_queued, true)
-                    {
-                        let id = connection.id;
-                        self.ready
-                            .push_connection(id, self.endpoint.is_authenticated(id));
-                    }
-                    if connection.blocked_since.is_some() {
-                        let id = connection.id;
-                        self.write_output(id, now);
-                    }
-                }
-            }
-            for (_, id) in self
-                .paused
-                .extract_if(.., |(resume_at, _)| *resume_at <= now)
-            {
-                self.ready
-                    .push_connection(id, self.endpoint.is_authenticated(id));
-            }
-            if now >= next_sweep {
-                let statements = Arc::clone(&self.shared.statements.lock());
-                self.endpoint.set_statements(&statements);
-            }
-            self.read_connections(now);
-            self.write_deliveries(&mut deliveries, now);
-            if self.mailbox.is_slot_needed.swap(false, Ordering::Relaxed) {
-                self.close_superseded_connections();
-            }
-            if now >= next_sweep {
-                next_sweep = now + SWEEP_INTERVAL_US;
-                self.close_expired_connections(now);
-            }
-            // An input is not used before the next input set, so the thread need not wake for each
-            // packet (journal/server-threads.md).
-            if self.ready.is_empty() && !events.is_empty() {
-                let read_interval = self.shared.flow.read_status(now).read_interval;
-                let interval =
-                    (self.shared.poll_interval).max(Duration::from_micros(read_interval));
-                self.write_answers_until(round_start + interval, &mut deliveries);
-            }
+            self.run_round()?;
         }
         Ok(())
+    }
+
+    fn run_round(&mut self) -> io::Result<()> {
+        self.wait_for_work()?;
+        let round_start = Instant::now();
+        let now = self.shared.clock.to_micros(round_start);
+        self.queue_turns(now);
+        if now >= self.next_sweep {
+            let statements = Arc::clone(&self.shared.statements.lock());
+            self.endpoint.set_statements(&statements);
+        }
+        self.read_connections(now);
+        self.write_answers(now);
+        if self.mailbox.is_slot_needed.swap(false, Ordering::Relaxed) {
+            self.close_superseded_connections();
+        }
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP_INTERVAL_US;
+            self.close_expired_connections(now);
+        }
+        // An input is not used before the next input set, so the thread need not wake for each
+        // packet (journal/server-threads.md).
+        if self.ready.is_empty() && !self.events.is_empty() {
+            let read_interval = self.shared.flow.read_status(now).read_interval;
+            let interval = (self.shared.poll_interval).max(Duration::from_micros(read_interval));
+            self.write_answers_until(round_start + interval);
+        }
+        Ok(())
+    }
+
+    /// Queues the connections that have become readable, and then the accepted ones.
+    fn queue_turns(&mut self, now: Micros) {
+        let mut blocked_ids = Vec::new();
+        for event in &self.events {
+            if let Some(Some(connection)) = self.connections.get_mut(event.token().0) {
+                let id = connection.id;
+                connection.socket.record_event(event);
+                if connection.socket.is_readable
+                    && !std::mem::replace(&mut connection.is_queued, true)
+                {
+                    self.ready.push_connection(Turn::Read(id), connection.class);
+                }
+                blocked_ids.extend(connection.blocked_since.map(|_| id));
+            }
+        }
+        for id in blocked_ids {
+            self.write_output(id, now);
+        }
+        for (_, id) in (self.paused).extract_if(.., |(resume_at, _)| *resume_at <= now) {
+            let class = ReadClass::from_sender_count(self.endpoint.get_first_senders(id).len());
+            self.ready.push_connection(Turn::Read(id), class);
+        }
+        let mut accepted = self.mailbox.accepted.lock();
+        let count = accepted.len().min(MAX_OPENING_COUNT - self.opening_count);
+        self.opening_count += count;
+        for (serial, stream) in accepted.drain(..count) {
+            self.ready
+                .push_connection(Turn::Open(serial, stream), ReadClass::Device);
+        }
     }
 
     fn is_congested(&self) -> bool {
         self.shared.inputs.is_full() || self.shared.arrivals.is_full()
     }
 
-    fn wait_for_work(&mut self, events: &mut Events) -> io::Result<()> {
+    fn wait_for_work(&mut self) -> io::Result<()> {
         // Set before the answers are checked, so that a later answer uses the waker.
         self.mailbox.is_polling.store(true, Ordering::SeqCst);
-        let has_answers = !self.mailbox.deliveries.lock().answers.is_empty();
+        let has_answers = !self.mailbox.answers.lock().is_empty();
         let timeout_ms = match (self.ready.is_empty(), self.paused.is_empty()) {
             _ if has_answers => 0,
             (false, _) => self.is_congested().into(),
+            _ if !self.mailbox.accepted.lock().is_empty() => 0,
             (true, false) => 1,
             (true, true) => self.answer_deadline.map_or(100, |deadline| {
                 (deadline.saturating_sub(self.shared.clock.read_micros())).div_ceil(1000)
@@ -194,7 +229,7 @@ impl DeviceThread {
         };
         wait_for_events(
             &mut self.poll,
-            events,
+            &mut self.events,
             Some(Duration::from_millis(timeout_ms)),
         )?;
         self.mailbox.is_polling.store(false, Ordering::SeqCst);
@@ -202,28 +237,23 @@ impl DeviceThread {
     }
 
     /// Writes answers as they come or fall due, and reads nothing.
-    fn write_answers_until(&mut self, deadline: Instant, deliveries: &mut Deliveries) {
+    fn write_answers_until(&mut self, deadline: Instant) {
         while Instant::now() < deadline {
             let answer_deadline = self.answer_deadline.unwrap_or(Micros::MAX);
             let wake_time = self.shared.clock.limit_deadline(deadline, answer_deadline);
-            let mut queued = self.mailbox.deliveries.lock();
-            if queued.answers.is_empty() {
+            let mut queued = self.mailbox.answers.lock();
+            if queued.is_empty() {
                 self.mailbox.has_answers.wait_until(&mut queued, wake_time);
             }
             drop(queued);
-            self.write_deliveries(deliveries, self.shared.clock.read_micros());
+            self.write_answers(self.shared.clock.read_micros());
         }
     }
 
-    fn write_deliveries(&mut self, deliveries: &mut Deliveries, now: Micros) {
-        std::mem::swap(deliveries, &mut self.mailbox.deliveries.lock());
-        for (serial, stream) in deliveries.connections.drain(..) {
-            self.open_connection(serial, stream, now);
-        }
+    fn write_answers(&mut self, now: Micros) {
+        std::mem::swap(&mut self.answers, &mut self.mailbox.answers.lock());
         let initial_count = self.endpoint.statistics().notification_count;
-        self.answer_deadline = self
-            .endpoint
-            .write_paced_answers(now, &mut deliveries.answers);
+        self.answer_deadline = self.endpoint.write_paced_answers(now, &mut self.answers);
         let notification_count = self.endpoint.statistics().notification_count - initial_count;
         (self.shared.metrics.notification_count).inc_by(notification_count);
         let mut ids = Vec::from_iter(std::iter::from_fn(|| self.endpoint.pop_writable()));
@@ -271,6 +301,10 @@ impl DeviceThread {
     }
 
     fn open_connection(&mut self, serial: u64, mut stream: TcpStream, now: Micros) {
+        // A client resets its other attempts once one has succeeded.
+        if !matches!(stream.take_error(), Ok(None)) {
+            return self.release_connection();
+        }
         let challenge = Challenge(rand::random());
         let Some(id) = self.endpoint.open_connection(serial, challenge) else {
             return self.release_connection();
@@ -302,6 +336,7 @@ impl DeviceThread {
             last_received: now,
             blocked_since: None,
             is_queued: false,
+            class: ReadClass::Unauthenticated,
             intercepted_output: Vec::new(),
         });
     }
@@ -314,8 +349,20 @@ impl DeviceThread {
         self.received.is_shedding =
             self.shared.inputs.is_half_full() || self.shared.arrivals.is_half_full();
         while !self.is_congested()
-            && let Some(id) = self.ready.pop_connection(byte_count)
+            && let Some((turn, class)) = self.ready.pop_connection(byte_count)
         {
+            let id = match turn {
+                Turn::Read(id) => id,
+                Turn::Open(..) if class == ReadClass::Device => {
+                    self.ready.push_connection(turn, ReadClass::Gateway);
+                    continue;
+                }
+                Turn::Open(serial, stream) => {
+                    self.opening_count -= 1;
+                    self.open_connection(serial, stream, now);
+                    continue;
+                }
+            };
             let decoded_length = self.received.inputs.as_bytes().len();
             match self.read_connection(id, now) {
                 // A group frame is several times shorter than the work that it causes.
@@ -360,8 +407,7 @@ impl DeviceThread {
         let length = bytes.len();
         connection.is_queued = connection.socket.is_readable;
         if connection.is_queued {
-            self.ready
-                .push_connection(id, self.endpoint.is_authenticated(id));
+            self.ready.push_connection(Turn::Read(id), connection.class);
         }
         if length == 0 {
             return Ok(0);
@@ -374,6 +420,7 @@ impl DeviceThread {
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         let senders = self.endpoint.get_first_senders(id);
         if senders.len() > sender_count {
+            connection.class = ReadClass::from_sender_count(senders.len());
             self.shared.connection_index.lock().set_senders(id, senders);
             limit_unsent_bytes(&connection.socket.stream, 0)?;
         }
@@ -538,3 +585,6 @@ fn find_connection(
         .as_mut()
         .filter(|connection| connection.id == id)
 }
+
+#[cfg(test)]
+mod tests;
