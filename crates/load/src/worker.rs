@@ -19,6 +19,9 @@ use crate::{LoadError, Traffic};
 const COMMAND_POLL_INTERVAL_US: Micros = 20_000;
 /// How often sockets are read within one send interval.
 const READS_PER_SEND: Micros = 6;
+/// The shortest interval between sends, and between reads. A thread that wakes for each packet takes
+/// a tenth more CPU time, and the kernel moves it to the core of the packet's sender.
+const MIN_INTERVAL_US: Micros = 500;
 
 fn read_thread_cpu_us() -> Micros {
     let time = clock_gettime(ClockId::ThreadCPUTime);
@@ -57,6 +60,8 @@ impl Worker {
         send_response(Response::Done);
         let mut drain_deadline = None;
         let mut next_send_us = 0;
+        let send_interval_us = self.setup.send_interval_us.max(MIN_INTERVAL_US);
+        let read_interval_us = (send_interval_us / READS_PER_SEND).max(MIN_INTERVAL_US);
         let mut train_traffic = Traffic::default();
         let (mut initial_cpu_us, mut cpu_us) = (None, 0);
         loop {
@@ -86,29 +91,27 @@ impl Worker {
                 Err(TryRecvError::Empty) => {}
             }
             let (now, fleet) = (read_monotonic_us(), &mut self.network.application);
-            let has_sent = now >= next_send_us;
-            if has_sent {
+            if now >= next_send_us {
                 let next_due_us = fleet.send_due_inputs(now)?;
                 // A backlog is sent in portions, without pausing between them.
                 next_send_us = if next_due_us <= now {
                     now
                 } else {
-                    next_due_us.max(now + self.setup.send_interval_us)
+                    next_due_us.max(now + send_interval_us)
                 };
             }
             if drain_deadline.is_some_and(|deadline| fleet.is_drained() || now >= deadline) {
                 break;
             }
-            // Answers that arrive during this pause wake nobody, and are then read together.
-            let resume_us = next_send_us.min(now + self.setup.send_interval_us / READS_PER_SEND);
-            if !has_sent {
-                thread::sleep(Duration::from_micros(
-                    resume_us.saturating_sub(read_monotonic_us()),
-                ));
-            }
-            let deadline = next_send_us.min(now + COMMAND_POLL_INTERVAL_US);
+            let deadline = match next_send_us <= now + read_interval_us {
+                true => now,
+                false => next_send_us.min(now + COMMAND_POLL_INTERVAL_US),
+            };
             self.transport.run_once(&mut self.network, deadline)?;
             self.network.application.save_links()?;
+            // Answers that arrive during this pause wake nobody, and are then read together.
+            let pause_us = next_send_us.saturating_sub(read_monotonic_us());
+            thread::sleep(Duration::from_micros(pause_us.min(read_interval_us)));
         }
         let mut result = self.network.application.finish()?;
         (result.cpu_us, result.train_traffic) = (cpu_us, train_traffic);

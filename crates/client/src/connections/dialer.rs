@@ -9,7 +9,7 @@ use crate::timing::{CLOSE_TIMEOUT_US, DIAL_INTERVAL_US, PROBE_INTERVAL_US};
 use crate::{GroupId, Micros};
 
 /// The most attempts that start at once. It keeps a burst within the replica's listen backlog.
-const MAX_BURST_LENGTH: u64 = 64;
+const MAX_BURST_LENGTH: u64 = 16;
 
 #[derive(Default)]
 pub(super) struct Dialer {
