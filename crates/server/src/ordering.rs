@@ -108,6 +108,7 @@ impl OrderingThread {
             for action in self.node.poll(node_time) {
                 self.perform_action(action, node_time, &mut *interceptor);
             }
+            self.flow.publish_listing(self.node.get_listing_schedule());
             let tick_deadline =
                 interceptor.handle_tick(&mut self.create_context(self.clock.read_micros()));
             self.links.flush_links();

@@ -23,6 +23,12 @@ impl Node {
         self.pipeline.archived_height = height;
     }
 
+    /// Returns when this replica next lists its inputs, and the time from then to the listing after it.
+    pub fn get_listing_schedule(&self) -> (Micros, Micros) {
+        let clock = &self.clock;
+        (clock.get_next_listing_time(), clock.get_tick_duration())
+    }
+
     /// Returns the values for receipts at `now`.
     pub fn get_flow_status(&self, now: Micros) -> crate::FlowStatus {
         self.lister.compute_flow_status(now)

@@ -3,6 +3,7 @@
 mod assignment;
 mod burst;
 mod flow;
+mod poll_schedule;
 mod read_queue;
 mod superseded;
 mod worker;
@@ -85,13 +86,25 @@ impl DeviceMailbox {
         Ok(())
     }
 
+    /// Returns whether the acceptor waits for the thread.
+    fn has_requests(&self) -> bool {
+        self.is_slot_needed.load(Ordering::Relaxed) || !self.accepted.lock().is_empty()
+    }
+
     fn post_connection(&self, serial: u64, stream: TcpStream) -> io::Result<()> {
         self.connection_count.fetch_add(1, Ordering::Relaxed);
         let mut accepted = self.accepted.lock();
         accepted.push_back((serial, stream));
         let is_first = accepted.len() == 1;
         drop(accepted);
-        if is_first { self.waker.wake() } else { Ok(()) }
+        if is_first { self.wake_thread() } else { Ok(()) }
+    }
+
+    /// Ends a poll, or a pause. The lock orders this after a check of the mailbox that precedes a pause.
+    fn wake_thread(&self) -> io::Result<()> {
+        drop(self.answers.lock());
+        self.has_answers.notify_one();
+        self.waker.wake()
     }
 }
 
@@ -137,7 +150,7 @@ impl Acceptor {
         while self.metrics.device_connections.get() >= self.max_connection_count as i64 {
             for mailbox in &self.mailboxes {
                 if !mailbox.is_slot_needed.swap(true, Ordering::Relaxed) {
-                    mailbox.waker.wake()?;
+                    mailbox.wake_thread()?;
                 }
             }
             if Instant::now() >= deadline {

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token, Waker};
@@ -13,6 +13,7 @@ use vumara_execution::{Arrival, ConnectionId, DeviceEndpoint, Outbox, Received};
 use vumara_protocol::{Challenge, Input, InputList};
 
 use super::burst::{BurstWrite, MIN_WRITES_PER_THREAD, choose_writer_count, write_burst};
+use super::poll_schedule::{Listing, PollSchedule};
 use super::read_queue::{ReadClass, ReadQueue};
 use super::superseded::ConnectionIndex;
 use super::{DeviceMailbox, FlowBoard};
@@ -90,6 +91,7 @@ pub(crate) struct DeviceThread {
     /// The number of [`Turn::Open`] in `ready`.
     opening_count: usize,
     events: Events,
+    schedule: PollSchedule,
     answers: Outbox,
     next_sweep: Micros,
     /// The connections that exceeded their rate, each with the time at which it may be read again.
@@ -129,6 +131,7 @@ impl DeviceThread {
             ready: ReadQueue::new(),
             opening_count: 0,
             events: Events::with_capacity(MAX_EVENT_COUNT),
+            schedule: PollSchedule::default(),
             answers: Outbox::default(),
             next_sweep: 0,
             paused: Vec::new(),
@@ -153,14 +156,19 @@ impl DeviceThread {
 
     fn run_round(&mut self) -> io::Result<()> {
         self.wait_for_work()?;
-        let round_start = Instant::now();
-        let now = self.shared.clock.to_micros(round_start);
+        let now = self.shared.clock.read_micros();
         self.queue_turns(now);
         if now >= self.next_sweep {
             let statements = Arc::clone(&self.shared.statements.lock());
             self.endpoint.set_statements(&statements);
         }
         self.read_connections(now);
+        let is_poll_over = self.ready.is_empty() && self.schedule.has_reads();
+        if is_poll_over {
+            self.schedule.end_poll(now, self.shared.clock.read_micros());
+        } else if self.ready.is_empty() {
+            self.schedule.cancel_poll();
+        }
         self.write_answers(now);
         if self.mailbox.is_slot_needed.swap(false, Ordering::Relaxed) {
             self.close_superseded_connections();
@@ -169,12 +177,8 @@ impl DeviceThread {
             self.next_sweep = now + SWEEP_INTERVAL_US;
             self.close_expired_connections(now);
         }
-        // An input is not used before the next input set, so the thread need not wake for each
-        // packet (journal/server-threads.md).
-        if self.ready.is_empty() && !self.events.is_empty() {
-            let read_interval = self.shared.flow.read_status(now).read_interval;
-            let interval = (self.shared.poll_interval).max(Duration::from_micros(read_interval));
-            self.write_answers_until(round_start + interval);
+        if is_poll_over {
+            self.pause_polling(now);
         }
         Ok(())
     }
@@ -221,7 +225,7 @@ impl DeviceThread {
         let timeout_ms = match (self.ready.is_empty(), self.paused.is_empty()) {
             _ if has_answers => 0,
             (false, _) => self.is_congested().into(),
-            _ if !self.mailbox.accepted.lock().is_empty() => 0,
+            _ if self.schedule.is_poll_due() || self.mailbox.has_requests() => 0,
             (true, false) => 1,
             (true, true) => self.answer_deadline.map_or(100, |deadline| {
                 (deadline.saturating_sub(self.shared.clock.read_micros())).div_ceil(1000)
@@ -236,14 +240,31 @@ impl DeviceThread {
         Ok(())
     }
 
-    /// Writes answers as they come or fall due, and reads nothing.
-    fn write_answers_until(&mut self, deadline: Instant) {
-        while Instant::now() < deadline {
-            let answer_deadline = self.answer_deadline.unwrap_or(Micros::MAX);
-            let wake_time = self.shared.clock.limit_deadline(deadline, answer_deadline);
+    /// Writes answers as they come or fall due, and reads nothing until the next poll is due.
+    fn pause_polling(&mut self, polled_at: Micros) {
+        let min_interval = self.shared.poll_interval.as_micros() as Micros;
+        let read_interval = self.shared.flow.read_status(polled_at).read_interval;
+        let mut earliest_poll = None;
+        loop {
             let mut queued = self.mailbox.answers.lock();
+            let poll = match self.mailbox.has_requests() {
+                true => self.schedule.plan_poll(Listing::default(), min_interval, 0),
+                false => {
+                    let listing = self.shared.flow.read_listing();
+                    self.schedule
+                        .plan_poll(listing, min_interval, read_interval)
+                }
+            };
+            // A listing that has passed meanwhile does not postpone the poll.
+            let poll = *earliest_poll.insert(poll.min(earliest_poll.unwrap_or(poll)));
+            let now = self.shared.clock.read_micros();
+            if now >= poll.time {
+                return self.schedule.begin_poll(poll);
+            }
             if queued.is_empty() {
-                self.mailbox.has_answers.wait_until(&mut queued, wake_time);
+                let wake_time = poll.time.min(self.answer_deadline.unwrap_or(Micros::MAX));
+                let timeout = Duration::from_micros(wake_time.saturating_sub(now));
+                self.mailbox.has_answers.wait_for(&mut queued, timeout);
             }
             drop(queued);
             self.write_answers(self.shared.clock.read_micros());
@@ -342,7 +363,7 @@ impl DeviceThread {
     }
 
     fn read_connections(&mut self, now: Micros) {
-        let (mut byte_count, mut received_bytes) = (0, 0);
+        let (mut byte_count, mut received_bytes, mut read_count) = (0, 0, 0);
         let initial_shed_count = self.endpoint.statistics().shed_input_count;
         self.ready.start_round();
         (self.endpoint).set_flow_status(self.shared.flow.read_status(now));
@@ -368,6 +389,7 @@ impl DeviceThread {
                 // A group frame is several times shorter than the work that it causes.
                 Ok(length) => {
                     received_bytes += length as u64;
+                    read_count += 1;
                     byte_count += length.max(self.received.inputs.as_bytes().len() - decoded_length)
                 }
                 Err(error) => self.close_connection(id, &error),
@@ -386,6 +408,7 @@ impl DeviceThread {
         let Received {
             inputs, arrivals, ..
         } = &mut self.received;
+        self.schedule.record_reads(read_count, inputs.len());
         if !inputs.is_empty() {
             let byte_count = inputs.as_bytes().len();
             self.shared.metrics.input_count.inc_by(inputs.len() as u64);
