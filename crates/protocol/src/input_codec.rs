@@ -12,10 +12,11 @@
 //! | `reference_height` | the zigzag difference from that of the previous input that is no open |
 //! | payload | length and bytes, for requests and commands, and with bit 7 |
 
-use crate::packed_inputs::{unpack_inputs, write_inputs};
+use crate::packed_inputs::{unpack_inputs, write_blocks, write_inputs};
 use crate::reader::Reader;
 use crate::{
     DecodeError, DeviceId, INPUT_HEADER_BYTES, Input, InputHeader, InputKind, InputList, InputRef,
+    PackedInput,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -168,6 +169,21 @@ impl EncodedInputs {
         }
         Self {
             input_count: inputs.len() as u32,
+            bytes,
+        }
+    }
+
+    /// Like [`Self::pack`], for `inputs` whose payloads are canonical.
+    pub fn from_packed<'a>(inputs: impl ExactSizeIterator<Item = PackedInput<'a>>) -> Self {
+        let input_count = inputs.len();
+        let mut bytes = Vec::with_capacity(8 * input_count);
+        if input_count > 0 {
+            bytes.push(PACKED_MARKER);
+            let inputs = inputs.map(|input| (input.get_header(), input.payload));
+            write_blocks(&mut bytes, input_count, inputs, Vec::extend_from_slice);
+        }
+        Self {
+            input_count: input_count as u32,
             bytes,
         }
     }

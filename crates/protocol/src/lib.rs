@@ -19,6 +19,7 @@ mod input_list;
 mod mac;
 mod owner_statements;
 mod packed_inputs;
+mod packed_payload;
 pub mod prefetch;
 mod priority;
 mod reader;
@@ -55,7 +56,7 @@ pub use mac::{
     MasterSecret, SecretId, SecretSource, TAG_BATCH_LENGTH, WrappedKey, WrappingKey,
 };
 pub use owner_statements::{LinkSignature, OwnerClocks, OwnerStatements};
-pub use packed_inputs::PackedInputs;
+pub use packed_inputs::{PackedInput, PackedInputs, PackedReader};
 pub use priority::Priority;
 pub use reader::DecodeError;
 pub use recovery::{

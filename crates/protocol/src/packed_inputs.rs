@@ -2,19 +2,16 @@
 //!
 //! It is the number of inputs in LEB128, and then blocks of [`crate::columns`] with one row per
 //! header. `device` is the difference from the previous input's, modulo 2^32. Each block is followed
-//! by the payloads of its requests and commands. A payload starts with a LEB128 `form`:
-//!
-//! | `form` | Payload | Encoding |
-//! |---|---|---|
-//! | `2 * length` | Any | Its bytes |
-//! | `2 * (16 * count + suffix_length) + 1` | One byte, `count` as a `u32`, `count` more `u32`s, and a suffix of up to 8 bytes | The byte; each word as the zigzag LEB128 difference from the previous one; the suffix as a LEB128 integer |
-//!
-//! The second form fits a path, whose segment numbers are nearly consecutive.
+//! by the [payloads](crate::packed_payload) of its opens, requests and commands.
 
-use crate::columns::{BLOCK_LENGTH, Columns, decode_zigzag, encode_zigzag, write_varint};
+use crate::columns::{BLOCK_LENGTH, Columns, write_varint};
+use crate::packed_payload::{
+    is_canonical, measure_payload, read_payload, skip_payload, write_payload,
+};
 use crate::reader::Reader;
 use crate::{
-    DecodeError, DeviceId, INPUT_HEADER_BYTES, InputHeader, InputKind, InputList, InputRef,
+    DecodeError, DeviceId, HeaderWords, INPUT_HEADER_BYTES, Input, InputHeader, InputKind,
+    InputList, InputRef, MAX_COMMAND_BYTES,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -55,14 +52,7 @@ impl PackedInputs {
     /// Returns the length of the encoding of `payload`, for a kind that has one.
     #[inline]
     pub fn measure_payload(payload: &[u8]) -> usize {
-        let measure_varint = |value: u64| (value | 1).ilog2() as usize / 7 + 1;
-        let word_list_length = split_word_list(payload).map(|list| {
-            1 + measure_varint(list.get_form())
-                + list.iter_differences().map(measure_varint).sum::<usize>()
-                + measure_varint(list.get_suffix_value())
-        });
-        (word_list_length.filter(|length| *length <= payload.len()))
-            .unwrap_or(measure_varint(2 * payload.len() as u64) + payload.len())
+        measure_payload(payload)
     }
 
     /// Returns the number of inputs that the encoding states.
@@ -74,6 +64,116 @@ impl PackedInputs {
     /// need [`InputRef::validate`]. The list has at most 31 bytes per input plus 8 per encoded byte.
     pub fn unpack(&self, max_input_count: usize) -> Result<InputList, DecodeError> {
         unpack_inputs(&self.bytes, max_input_count)
+    }
+}
+
+/// An input whose payload is still packed. Equal ones are the same input, and so are different
+/// ones only if one of them is not canonical.
+#[derive(Clone, Copy, Debug, Eq)]
+pub struct PackedInput<'a> {
+    /// See [`InputHeader::to_words`].
+    pub header: HeaderWords,
+    /// A valid encoding, as a [`PackedReader`] yields it. Empty for a kind without payload.
+    pub payload: &'a [u8],
+}
+
+impl PartialEq for PackedInput<'_> {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        let words = self.header.into_iter().zip(other.header);
+        // Comparing two empty slices would call `memcmp`.
+        words.fold(0, |bits, (first, second)| bits | first ^ second) == 0
+            && (self.payload.is_empty() || self.payload == other.payload)
+    }
+}
+
+impl PackedInput<'_> {
+    /// Decodes the header.
+    #[inline]
+    pub fn get_header(&self) -> InputHeader {
+        InputHeader::from_words(self.header)
+    }
+
+    /// Decodes the input.
+    pub fn unpack(&self) -> Input {
+        let (mut reader, mut buffer) = (Reader(self.payload), Vec::new());
+        let payload = read_payload(&mut reader, MAX_COMMAND_BYTES, &mut buffer);
+        Input::new(self.get_header(), payload.unwrap_or_default())
+    }
+
+    /// Returns the payload as [`PackedInputs::pack`] encodes it, if that differs from this encoding.
+    #[inline]
+    pub fn repack_payload(&self) -> Option<Vec<u8>> {
+        (!self.payload.is_empty() && !is_canonical(self.payload)).then(|| {
+            let mut bytes = Vec::new();
+            write_payload(&mut bytes, self.unpack().payload());
+            bytes
+        })
+    }
+}
+
+/// Reads [`PackedInputs`] block by block, and checks their payloads without decoding them. It fails
+/// for exactly the encodings that [`PackedInputs::unpack`] refuses.
+pub struct PackedReader<'a> {
+    reader: Reader<'a>,
+    remaining_count: usize,
+    columns: Box<Columns<{ FIELDS.len() }>>,
+    device: u32,
+    next_slot: u64,
+}
+
+impl<'a> PackedReader<'a> {
+    /// Fails if `inputs` state more than `max_input_count` inputs.
+    pub fn new(inputs: &'a PackedInputs, max_input_count: usize) -> Result<Self, DecodeError> {
+        let mut reader = Reader(&inputs.bytes);
+        Ok(Self {
+            remaining_count: read_input_count(&mut reader, max_input_count)?,
+            reader,
+            columns: Box::new(Columns::new()),
+            device: 0,
+            next_slot: 0,
+        })
+    }
+
+    /// The number of inputs that the encoding states, and that are not read yet.
+    pub fn count_remaining(&self) -> usize {
+        self.remaining_count
+    }
+
+    /// Replaces the contents of `inputs` by the next block, which is empty at the end.
+    pub fn read_block(&mut self, inputs: &mut Vec<PackedInput<'a>>) -> Result<(), DecodeError> {
+        inputs.clear();
+        let row_count = BLOCK_LENGTH.min(self.remaining_count);
+        if row_count == 0 {
+            return self.reader.expect_end();
+        }
+        self.remaining_count -= row_count;
+        (self.columns).read_block(&mut self.reader, row_count, &FIELDS)?;
+        let (mut device, mut next_slot, mut unordered_slot) = (self.device, self.next_slot, None);
+        let mut has_payloads = false;
+        inputs.extend((0..row_count).map(|index| {
+            let header = decode_row(self.columns.get_row(index), &mut device);
+            if header.slot() < next_slot {
+                unordered_slot = Some(header.slot());
+            }
+            next_slot = header.slot() + 1;
+            has_payloads |= header.kind.has_payload();
+            PackedInput {
+                header: header.to_words(),
+                payload: &[],
+            }
+        }));
+        (self.device, self.next_slot) = (device, next_slot);
+        if let Some(slot) = unordered_slot {
+            return Err(DecodeError::invalid_field("slot", slot));
+        }
+        for input in inputs.iter_mut().take_while(|_| has_payloads) {
+            let kind = input.get_header().kind;
+            if kind.has_payload() {
+                input.payload = skip_payload(&mut self.reader, kind.max_payload_bytes())?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -99,14 +199,26 @@ pub(crate) fn unpack_inputs(
 pub(crate) fn write_inputs<'a>(
     output: &mut Vec<u8>,
     input_count: usize,
-    mut inputs: impl Iterator<Item = InputRef<'a>>,
+    inputs: impl Iterator<Item = InputRef<'a>>,
+) {
+    let inputs = inputs.map(|input| (input.header, input.payload));
+    write_blocks(output, input_count, inputs, write_payload);
+}
+
+/// Like [`write_inputs`], with the payloads that `append_payload` makes of those of `inputs`.
+#[inline]
+pub(crate) fn write_blocks<'a>(
+    output: &mut Vec<u8>,
+    input_count: usize,
+    mut inputs: impl Iterator<Item = (InputHeader, &'a [u8])>,
+    append_payload: impl Fn(&mut Vec<u8>, &[u8]),
 ) {
     write_varint(output, input_count as u64);
     let (mut columns, mut payloads) = (Columns::new(), Vec::new());
     let mut previous_device = 0;
     for _ in 0..input_count.div_ceil(BLOCK_LENGTH) {
         let mut row_count = 0;
-        for InputRef { header, payload } in inputs.by_ref().take(BLOCK_LENGTH) {
+        for (header, payload) in inputs.by_ref().take(BLOCK_LENGTH) {
             let row = [
                 header.device.0.wrapping_sub(previous_device).into(),
                 header.generation.into(),
@@ -119,7 +231,7 @@ pub(crate) fn write_inputs<'a>(
             columns.set_row(row_count, row);
             (previous_device, row_count) = (header.device.0, row_count + 1);
             if header.kind.has_payload() {
-                write_payload(&mut payloads, payload);
+                append_payload(&mut payloads, payload);
             }
         }
         columns.write_block(output, row_count);
@@ -135,11 +247,7 @@ pub(crate) fn read_inputs(
     inputs: &mut InputList,
     mut check_header: impl FnMut(&InputHeader) -> Result<(), DecodeError>,
 ) -> Result<(), DecodeError> {
-    let input_count: usize = reader.read_varint("input_count")?;
-    if input_count > max_input_count.min(reader.0.len().saturating_mul(BLOCK_LENGTH)) {
-        let value = input_count as u64;
-        return Err(DecodeError::invalid_field("input_count", value));
-    }
+    let input_count = read_input_count(reader, max_input_count)?;
     inputs.reserve_bytes(input_count * INPUT_HEADER_BYTES + 2 * reader.0.len());
     let (mut columns, mut payload) = (Columns::new(), Vec::new());
     let (mut device, mut headers) = (0u32, [[0; INPUT_HEADER_BYTES]; BLOCK_LENGTH]);
@@ -149,18 +257,7 @@ pub(crate) fn read_inputs(
         // Headers without a payload are appended in runs, which saves a capacity check for each.
         let mut run_start = 0;
         for index in 0..row_count {
-            let [difference, generation, kind, value, session, sequence, time] =
-                columns.get_row(index);
-            device = device.wrapping_add(difference as u32);
-            let header = InputHeader {
-                device: DeviceId(device),
-                generation: generation as u16,
-                kind: InputKind::from_low_bits((kind ^ KIND_MASK) as u8),
-                value: value as u8,
-                session: session as u32,
-                sequence: sequence as u32,
-                reference_height: time,
-            };
+            let header = decode_row(columns.get_row(index), &mut device);
             check_header(&header)?;
             if !header.kind.has_payload() {
                 headers[index] = header.to_bytes();
@@ -178,102 +275,28 @@ pub(crate) fn read_inputs(
     Ok(())
 }
 
-/// A payload that fits the second form.
-struct WordList<'a> {
-    first_byte: u8,
-    words: &'a [[u8; 4]],
-    suffix: &'a [u8],
-}
-
-impl WordList<'_> {
-    #[inline]
-    fn get_form(&self) -> u64 {
-        (2 * (16 * self.words.len() + self.suffix.len()) + 1) as u64
-    }
-
-    #[inline]
-    fn iter_differences(&self) -> impl Iterator<Item = u64> {
-        let mut previous = 0;
-        self.words.iter().map(move |&bytes| {
-            let word = u64::from(u32::from_le_bytes(bytes));
-            encode_zigzag(word.wrapping_sub(std::mem::replace(&mut previous, word)))
-        })
-    }
-
-    #[inline]
-    fn get_suffix_value(&self) -> u64 {
-        (self.suffix.iter()).rfold(0, |value, &byte| value << 8 | u64::from(byte))
-    }
-}
-
 #[inline]
-fn split_word_list(payload: &[u8]) -> Option<WordList<'_>> {
-    let mut reader = Reader(payload);
-    let (first_byte, count) = (reader.read_u8().ok()?, reader.read_u32().ok()?);
-    let words = reader.read_slice((count as usize).checked_mul(4)?).ok()?;
-    (reader.0.len() <= 8).then_some(WordList {
-        first_byte,
-        words: words.as_chunks().0,
-        suffix: reader.0,
-    })
+fn read_input_count(reader: &mut Reader<'_>, max_input_count: usize) -> Result<usize, DecodeError> {
+    let input_count: usize = reader.read_varint("input_count")?;
+    if input_count > max_input_count.min(reader.0.len().saturating_mul(BLOCK_LENGTH)) {
+        let value = input_count as u64;
+        return Err(DecodeError::invalid_field("input_count", value));
+    }
+    Ok(input_count)
 }
 
-fn write_payload(output: &mut Vec<u8>, payload: &[u8]) {
-    let start = output.len();
-    if let Some(list) = split_word_list(payload) {
-        write_varint(output, list.get_form());
-        output.push(list.first_byte);
-        (list.iter_differences()).for_each(|difference| write_varint(output, difference));
-        write_varint(output, list.get_suffix_value());
-        if output.len() - start <= payload.len() {
-            return;
-        }
-        output.truncate(start);
+/// Advances `device` from the previous row's to this one's.
+#[inline(always)]
+fn decode_row(row: [u64; FIELDS.len()], device: &mut u32) -> InputHeader {
+    let [difference, generation, kind, value, session, sequence, time] = row;
+    *device = device.wrapping_add(difference as u32);
+    InputHeader {
+        device: DeviceId(*device),
+        generation: generation as u16,
+        kind: InputKind::from_low_bits((kind ^ KIND_MASK) as u8),
+        value: value as u8,
+        session: session as u32,
+        sequence: sequence as u32,
+        reference_height: time,
     }
-    write_varint(output, 2 * payload.len() as u64);
-    output.extend_from_slice(payload);
-}
-
-/// It is not inlined, so that the loop over reports keeps its values in registers.
-#[inline(never)]
-fn read_payload<'a, 'b: 'a>(
-    reader: &mut Reader<'b>,
-    max_length: usize,
-    buffer: &'a mut Vec<u8>,
-) -> Result<&'a [u8], DecodeError> {
-    let form: u32 = reader.read_varint("payload_form")?;
-    let (count, suffix_length) = (form / 32, (form / 2 % 16) as usize);
-    let is_word_list = form % 2 == 1;
-    let length = match is_word_list {
-        true => 5 + 4 * count as usize + suffix_length,
-        false => form as usize / 2,
-    };
-    if length > max_length || (is_word_list && suffix_length > 8) {
-        return Err(DecodeError::invalid_field("payload_form", form));
-    }
-    if !is_word_list {
-        return reader.read_slice(length);
-    }
-    if buffer.len() < length + 8 {
-        buffer.resize(length + 8, 0);
-    }
-    buffer[0] = reader.read_u8()?;
-    buffer[1..5].copy_from_slice(&count.to_le_bytes());
-    let (words, suffix) = buffer[5..].split_at_mut(4 * count as usize);
-    // A local cursor stays in registers.
-    let (mut cursor, mut word) = (Reader(reader.0), 0u32);
-    for bytes in words.as_chunks_mut().0 {
-        let difference = match *cursor.0 {
-            [byte @ ..0x80, ref rest @ ..] => {
-                cursor.0 = rest;
-                byte.into()
-            }
-            _ => cursor.read_varint("word_difference")?,
-        };
-        word = word.wrapping_add(decode_zigzag(difference) as u32);
-        *bytes = word.to_le_bytes();
-    }
-    suffix[..8].copy_from_slice(&cursor.read_varint::<u64>("suffix")?.to_le_bytes());
-    reader.0 = cursor.0;
-    Ok(&buffer[..length])
 }

@@ -18,18 +18,19 @@
 //! version. Later upgrades leave no tick open.
 
 mod listings;
+mod merge;
 mod statements;
 
-use crate::MAX_SET_INPUTS;
 use crate::message::InputSet;
 use crate::timing::{FIRST_TICK, LAST_PREDECESSOR_TICK, PERIOD_TICKS};
 use listings::Listings;
+use merge::{MergedInput, merge_sets};
 use statements::{collect_link_signatures, record_readings, screen_commands};
 use std::sync::Arc;
 use vumara_protocol::input_codec::{EncodedInputs, InputEncoder};
 use vumara_protocol::{
     AGREEMENT_QUORUM, Batch, BatchHeader, BatchId, BatchVersion, Cluster, InputHeader, InputKind,
-    InputList, InputRef, MATCH_QUORUM, OwnerClocks, OwnerStatements, ReplicaId, ReplicaMask,
+    InputList, MATCH_QUORUM, OwnerClocks, OwnerStatements, PackedInput, ReplicaId, ReplicaMask,
     Statement,
 };
 
@@ -138,23 +139,27 @@ impl Ledger {
         }
         let stalled_owners = record_readings(&mut self.clocks, sets);
         let mut displaced_inputs = Vec::new();
+        let mut inputs = merge_sets(sets.iter().map(|set| &***set));
         for set in sets {
-            // Only a faulty owner's set is malformed, and all replicas then take it as empty.
-            let mut inputs = set.inputs.unpack(MAX_SET_INPUTS).unwrap_or_default();
             let commands =
                 screen_commands(&mut self.clocks, stalled_owners, set.owner, &mut inputs);
             if own == Some(set.owner) {
                 displaced_inputs.extend(commands);
             }
-            self.listings.add_inputs(set.owner, &inputs);
         }
+        for listings in [&mut self.listings, &mut self.excluded_listings] {
+            listings.reserve_devices(cluster.roster.device_count() as usize);
+        }
+        self.listings.add_inputs(&inputs);
         let version = self.find_version(sets);
         let matches =
             (self.listings).take_matches(version >= BatchVersion::V3, &mut displaced_inputs);
-        let has_command = (matches.iter()).any(|input| input.header.kind == InputKind::Command);
-        let inputs = encode_matches(&matches, version);
+        let mut headers = Vec::with_capacity(matches.len());
+        let matches = matches.inspect(|input| headers.push(input.get_header()));
+        let inputs = encode_matches(matches, version);
+        let has_command = (headers.iter()).any(|header| header.kind == InputKind::Command);
         let mut applied = AppliedTick {
-            headers: matches.iter().map(|input| input.header).collect(),
+            headers,
             displaced_inputs,
             counted_owners: sets.iter().map(|set| set.owner).collect(),
             sharing_owners: (sets.iter().filter(|set| set.takes_share))
@@ -197,19 +202,19 @@ impl Ledger {
     /// Counts `set`, which the last applied tick excluded, and returns its inputs that `own` should
     /// list too. Three owners have listed them, so a correct one has authenticated them.
     pub(crate) fn add_excluded_set(&mut self, own: ReplicaId, set: &InputSet) -> InputList {
-        let inputs = set.inputs.unpack(MAX_SET_INPUTS).unwrap_or_default();
-        let (mut unmatched, mut adopted) = (InputList::default(), InputList::default());
-        for input in inputs.iter_records() {
+        let (mut unmatched, mut adopted) = (merge_sets([set].into_iter()), InputList::default());
+        unmatched.retain(|&MergedInput { input, owners }| {
             let counted_owners = self.listings.find_owners(input);
-            if counted_owners.len() < MATCH_QUORUM && !counted_owners.contains(own) {
-                unmatched.push_record(input);
-                let owners = counted_owners.union(self.excluded_listings.find_owners(input));
-                if owners.union(ReplicaMask::of(set.owner)).len() >= MATCH_QUORUM {
-                    adopted.push_record(input);
+            let is_unmatched = counted_owners.len() < MATCH_QUORUM && !counted_owners.contains(own);
+            if is_unmatched {
+                let excluded_owners = owners.union(self.excluded_listings.find_owners(input));
+                if counted_owners.union(excluded_owners).len() >= MATCH_QUORUM {
+                    adopted.push((&input.unpack()).into());
                 }
             }
-        }
-        self.excluded_listings.add_inputs(set.owner, &unmatched);
+            is_unmatched
+        });
+        self.excluded_listings.add_inputs(&unmatched);
         adopted
     }
 
@@ -225,12 +230,15 @@ impl Ledger {
     }
 }
 
-fn encode_matches(inputs: &[InputRef<'_>], version: BatchVersion) -> EncodedInputs {
+fn encode_matches<'a>(
+    inputs: impl ExactSizeIterator<Item = PackedInput<'a>>,
+    version: BatchVersion,
+) -> EncodedInputs {
     if version >= BatchVersion::V4 {
-        return EncodedInputs::pack(inputs);
+        return EncodedInputs::from_packed(inputs);
     }
     let mut encoder = InputEncoder::default();
-    inputs.iter().for_each(|input| encoder.push(*input));
+    inputs.for_each(|input| encoder.push((&input.unpack()).into()));
     encoder.finish()
 }
 
@@ -259,5 +267,7 @@ fn find_predecessor(cluster: &Cluster, sets: &[&Arc<InputSet>]) -> BatchId {
     batches.max().unwrap_or(cluster.genesis.batch)
 }
 
+#[cfg(test)]
+mod model_tests;
 #[cfg(test)]
 mod tests;

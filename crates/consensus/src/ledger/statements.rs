@@ -1,10 +1,11 @@
 //! Collects what the included sets state about their owners, for the batches of one period.
 
+use super::merge::{MergedInput, remove_listings};
 use crate::message::InputSet;
 use std::sync::Arc;
 use vumara_protocol::{
-    AnswerCertificate, AnswerProof, InputHeader, InputKind, InputList, InputRef, MATCH_QUORUM,
-    OwnerClocks, ReplicaId, ReplicaMask,
+    AnswerCertificate, AnswerProof, InputHeader, InputKind, MATCH_QUORUM, OwnerClocks, PackedInput,
+    ReplicaId, ReplicaMask,
 };
 
 /// Adds the readings of `sets` to `clocks`, and returns the owners that state a stall.
@@ -29,22 +30,22 @@ pub(super) fn screen_commands(
     clocks: &mut OwnerClocks,
     stalled_owners: ReplicaMask,
     owner: ReplicaId,
-    inputs: &mut InputList,
+    inputs: &mut Vec<MergedInput<'_>>,
 ) -> Vec<InputHeader> {
-    let is_command = |input: &InputRef<'_>| input.header.kind == InputKind::Command;
-    if !stalled_owners.contains(owner) || !inputs.iter().any(|input| is_command(&input)) {
+    let is_command = |input: &PackedInput<'_>| input.get_header().kind == InputKind::Command;
+    if !stalled_owners.contains(owner) {
         return Vec::new();
+    }
+    let commands = (inputs.iter()).filter(|it| it.owners.contains(owner) && is_command(&it.input));
+    let commands = Vec::from_iter(commands.map(|it| it.input.get_header()));
+    if commands.is_empty() {
+        return commands;
     }
     if stalled_owners.len() >= MATCH_QUORUM {
         clocks.stalled_listers.insert(owner);
         return Vec::new();
     }
-    let commands = inputs
-        .iter()
-        .filter(is_command)
-        .map(|input| input.header)
-        .collect();
-    *inputs = inputs.iter().filter(|input| !is_command(input)).collect();
+    remove_listings(inputs, owner, is_command);
     commands
 }
 
