@@ -345,7 +345,7 @@ impl BitsetAuthority {
 
     fn describe_train(&self, train: TrainId) -> Result<TrainDetails, Refusal> {
         let record = self.get_train(train)?;
-        let ticket = self.tickets.by_train.get(&train);
+        let ticket = self.tickets.by_train.get(train);
         Ok(TrainDetails {
             record: record.to_record(),
             remaining_wait_ms: self.compute_wait(record).unwrap_or(0),

@@ -57,7 +57,7 @@ impl BitsetAuthority {
         let mut obstacle = (segments.get(free_count))
             .map(|segment| self.describe_obstacle(train, *segment, &masks, free_count));
 
-        let continued_number = (self.tickets.by_train.get(&train))
+        let continued_number = (self.tickets.by_train.get(train))
             .and_then(|ticket| (ticket.blocks[0] == blocks[0]).then_some(ticket.number));
         let issued_count = self.tickets.issued_count;
         let get_rank = |index: usize| match continued_number {
@@ -100,7 +100,7 @@ impl BitsetAuthority {
             self.store_ticket(train, awaited, mode == ExtensionMode::Wait);
         }
         let is_due_unless_paused = !is_grant
-            && (self.tickets.by_train.get(&train))
+            && (self.tickets.by_train.get(train))
                 .is_some_and(|ticket| self.evaluate_entries(train, ticket).is_some());
         if mode == ExtensionMode::Claim && is_due_unless_paused && !is_unconfirmed {
             self.tickets.record_claim(train, self.time_ms);
@@ -127,7 +127,7 @@ impl BitsetAuthority {
 
     /// Renews the ticket of `train` for `segments`, or issues one if it has none.
     fn store_ticket(&mut self, train: TrainId, segments: &[SegmentId], is_paused: bool) {
-        if let Some(ticket) = self.tickets.by_train.get_mut(&train)
+        if let Some(ticket) = self.tickets.by_train.get_mut(train)
             && *ticket.segments == *segments
         {
             (ticket.renewed_at_ms, ticket.is_paused) = (self.time_ms, is_paused);

@@ -37,7 +37,7 @@ use vumara_authority::{
     Creation, Detection, DispatcherId, MAX_PATH_LENGTH, Outcome, Passage, Recovery, Report,
     Request, SegmentId, SensorState, Serial, Snapshot, Succession, SwitchReply, SwitchReport,
     SwitchReportHeader, Texts, TrainId, TrainRecord, TrainReply, TrainStatus, Withholding,
-    prefetch_value,
+    iter_with_later_block, prefetch_counts, prefetch_value,
 };
 use withholdings::Withholdings;
 use yields::YieldOrders;
@@ -177,7 +177,7 @@ impl BitsetAuthority {
 
     /// Whether `train` is registered or has a ticket (rules 16 and 26).
     fn is_registered_or_waiting(&self, train: TrainId) -> bool {
-        !self.trains[train.0 as usize].path.is_empty() || self.tickets.by_train.contains_key(&train)
+        !self.trains[train.0 as usize].path.is_empty() || self.tickets.by_train.get(train).is_some()
     }
 
     fn store_report(&mut self, block: BlockId, state: SensorState, date_ms: u64) {
@@ -224,7 +224,9 @@ impl Authority for BitsetAuthority {
     fn apply_reports(&mut self, reports: &[Report]) {
         let latest_ms =
             (self.time_ms).saturating_add(self.configuration.parameters.report_max_lead_ms);
-        for report in reports {
+        for (report, later_block) in iter_with_later_block(reports) {
+            self.planes.prefetch_block(later_block);
+            prefetch_value(&self.clear_dates_ms[later_block.index()]);
             let is_fenced =
                 self.planes.get_bit(Plane::Fenced, report.block) && self.advance_fence(report);
             let state = match report.state {
@@ -264,16 +266,31 @@ impl Authority for BitsetAuthority {
         }
     }
 
-    fn prefetch_requests(&self, requests: &[(TrainId, Request)]) {
-        let trains = (requests.iter()).map(|(train, _)| &self.trains[train.0 as usize]);
-        trains.clone().for_each(prefetch_value);
-        self.configuration.prefetch_paths(requests, |block| {
-            self.planes.prefetch_block(block);
-            prefetch_value(&self.owners[block.index()]);
-            prefetch_value(&self.clear_dates_ms[block.index()]);
-            prefetch_value(&self.release_times_ms[block.index()]);
-        });
-        trains.for_each(|train| prefetch_value(&*train.path));
+    fn prefetch_request(&self, level: usize, train: TrainId, request: &Request) {
+        let record = &self.trains[train.0 as usize];
+        match level {
+            0 => self.configuration.prefetch_layout(request.get_path()),
+            1 => {
+                prefetch_value(record);
+                self.tickets.by_train.prefetch_slot(train);
+            }
+            2 => self
+                .configuration
+                .prefetch_blocks(request.get_path(), |block| {
+                    self.planes.prefetch_block(block);
+                    prefetch_value(&self.owners[block.index()]);
+                    prefetch_value(&self.clear_dates_ms[block.index()]);
+                    prefetch_value(&self.release_times_ms[block.index()]);
+                }),
+            _ => {
+                prefetch_counts(&record.path);
+                prefetch_value(&*record.path);
+                if let Some(ticket) = self.tickets.by_train.get(train) {
+                    prefetch_value(&*ticket.segments);
+                    prefetch_value(&*ticket.blocks);
+                }
+            }
+        }
     }
 
     fn withdraw_proposals(&mut self, dispatcher: DispatcherId) {

@@ -68,7 +68,7 @@ impl<'a> QueueSearch<'a> {
         }
         let mut dependencies = DependencySet::default();
         for train in BlockScan::default().read_older(authority, block, rank) {
-            let ticket = &authority.tickets.by_train[&train];
+            let ticket = &authority.tickets.by_train[train];
             if train == self.requester
                 || (ticket.claimed_at_ms.is_some() && !claimants.is_empty())
                 || (self.find_passing_mask(train))
@@ -91,7 +91,7 @@ impl<'a> QueueSearch<'a> {
     fn find_passing_mask(&mut self, train: TrainId) -> Option<u64> {
         let authority = self.authority;
         *self.passing_masks.entry(train).or_insert_with(|| {
-            let ticket = &authority.tickets.by_train[&train];
+            let ticket = &authority.tickets.by_train[train];
             (!ticket.is_paused).then(|| authority.evaluate_entries(train, ticket))?
         })
     }
@@ -102,7 +102,7 @@ impl<'a> QueueSearch<'a> {
         let DependencySet { trains, scans } = dependencies;
         let (mut next, mut visited_count) = (Some(train), trains.len());
         while let Some(waiting) = next {
-            if let Some(ticket) = authority.tickets.by_train.get(&waiting) {
+            if let Some(ticket) = authority.tickets.by_train.get(waiting) {
                 let order = authority.yield_orders.find_order(waiting);
                 for &block in ticket.blocks.iter() {
                     let older = (scans.entry(block).or_default())

@@ -2,11 +2,12 @@
 
 use crate::mask::{build_mask, has_bit};
 use crate::planes::{Plane, Planes};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::ops::Index;
 use std::sync::Arc;
 use vumara_authority::{
     BlockId, CLAIM_DURATION_MS, MAX_CLAIM_EXPIRY_COUNT, SegmentId, TICKET_LIFETIME_MS, Ticket,
-    TicketEntry, TrainId,
+    TicketEntry, TrainId, prefetch_value,
 };
 
 /// A ticket whose `is_overtaken` flags are one mask.
@@ -48,10 +49,53 @@ impl PackedTicket {
 // A new claim therefore ends after its ticket's stored deadline.
 const _: () = assert!(CLAIM_DURATION_MS >= TICKET_LIFETIME_MS);
 
+/// By train, up to the highest one that has had a ticket.
+#[derive(Clone, Default)]
+pub(crate) struct TicketSlots(Vec<Option<PackedTicket>>);
+
+impl TicketSlots {
+    pub(crate) fn get(&self, train: TrainId) -> Option<&PackedTicket> {
+        self.0.get(train.0 as usize)?.as_ref()
+    }
+
+    pub(crate) fn get_mut(&mut self, train: TrainId) -> Option<&mut PackedTicket> {
+        self.0.get_mut(train.0 as usize)?.as_mut()
+    }
+
+    pub(crate) fn prefetch_slot(&self, train: TrainId) {
+        self.0
+            .get(train.0 as usize)
+            .into_iter()
+            .for_each(prefetch_value);
+    }
+
+    fn insert(&mut self, train: TrainId, ticket: PackedTicket) {
+        let index = train.0 as usize;
+        self.0.resize(self.0.len().max(index + 1), None);
+        self.0[index] = Some(ticket);
+    }
+
+    fn remove(&mut self, train: TrainId) -> Option<PackedTicket> {
+        self.0.get_mut(train.0 as usize)?.take()
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (TrainId, &PackedTicket)> {
+        ((0..).zip(&self.0)).filter_map(|(index, slot)| Some((TrainId(index), slot.as_ref()?)))
+    }
+}
+
+impl Index<TrainId> for TicketSlots {
+    type Output = PackedTicket;
+
+    fn index(&self, train: TrainId) -> &PackedTicket {
+        self.get(train).expect("a train in `by_block` has a ticket")
+    }
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Tickets {
     pub(crate) issued_count: u64,
-    pub(crate) by_train: BTreeMap<TrainId, PackedTicket>,
+    pub(crate) by_train: TicketSlots,
     /// The block, ticket number and train of each entry.
     by_block: BTreeSet<(BlockId, u64, TrainId)>,
     /// A lower bound on each ticket's next expiry, which a renewal need not update.
@@ -80,7 +124,7 @@ impl Tickets {
     }
 
     pub(crate) fn remove(&mut self, train: TrainId, planes: &mut Planes) -> Option<PackedTicket> {
-        let ticket = self.by_train.remove(&train)?;
+        let ticket = self.by_train.remove(train)?;
         self.deadlines.remove(&(ticket.deadline_ms, train));
         for &block in ticket.blocks.iter() {
             self.by_block.remove(&(block, ticket.number, train));
@@ -94,16 +138,16 @@ impl Tickets {
     pub(crate) fn record_grant(&mut self, holder: TrainId, block: BlockId, rank: u64) {
         let keys = (block, 0, TrainId(0))..=(block, u64::MAX, TrainId(u32::MAX));
         for &(_, number, train) in self.by_block.range(keys).filter(|key| key.2 != holder) {
-            self.by_train.entry(train).and_modify(|ticket| {
+            if let Some(ticket) = self.by_train.get_mut(train) {
                 let bit = ticket.select_block(block);
                 ticket.overtaken = (ticket.overtaken & !bit) | (bit * u64::from(number < rank));
-            });
+            }
         }
     }
 
     /// Sets `claimed_at_ms` in the ticket of `train`, unless it is set.
     pub(crate) fn record_claim(&mut self, train: TrainId, time_ms: u64) {
-        if let Some(ticket) = self.by_train.get_mut(&train) {
+        if let Some(ticket) = self.by_train.get_mut(train) {
             ticket.claimed_at_ms.get_or_insert(time_ms);
         }
     }
@@ -113,7 +157,7 @@ impl Tickets {
             && deadline_ms < time_ms
         {
             self.deadlines.pop_first();
-            let ticket = self.by_train.get_mut(&train);
+            let ticket = self.by_train.get_mut(train);
             let Some(ticket) = ticket.filter(|it| it.compute_lifetime_end() >= time_ms) else {
                 self.remove(train, planes);
                 continue;
@@ -134,7 +178,7 @@ impl Tickets {
     }
 
     pub(crate) fn export_tickets(&self) -> Vec<Ticket> {
-        Vec::from_iter(self.by_train.iter().map(|(&train, ticket)| {
+        Vec::from_iter(self.by_train.iter().map(|(train, ticket)| {
             Ticket {
                 train,
                 number: ticket.number,

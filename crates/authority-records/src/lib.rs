@@ -32,7 +32,7 @@ use vumara_authority::{
     Authority, ChangeConflict, Command, CommandHeader, CommandReply, Configuration, Detection,
     DispatcherId, Outcome, Recovery, Report, Request, SensorState, Snapshot, Succession,
     SwitchReply, SwitchReport, SwitchReportHeader, TrainId, TrainReply, Withholding,
-    prefetch_value,
+    iter_with_later_block,
 };
 
 use crate::state::State;
@@ -51,7 +51,8 @@ impl Authority for State {
 
     fn apply_reports(&mut self, reports: &[Report]) {
         let has_fences = !self.fences.is_empty();
-        for report in reports {
+        for (report, later_block) in iter_with_later_block(reports) {
+            self.sensors.prefetch_block(later_block);
             self.sensors.store_report(report, self.time_ms);
             self.withholdings.apply_report(report, self.time_ms);
             if has_fences
@@ -86,15 +87,23 @@ impl Authority for State {
         self.proposals.delete_by_dispatcher(dispatcher);
     }
 
-    fn prefetch_requests(&self, requests: &[(TrainId, Request)]) {
-        for &(train, _) in requests {
-            prefetch_value(self.trains.get_record(train));
-            self.tickets.prefetch_ticket(train);
+    fn prefetch_request(&self, level: usize, train: TrainId, request: &Request) {
+        match level {
+            0 => self.configuration.prefetch_layout(request.get_path()),
+            1 => {
+                self.trains.prefetch_train(train);
+                self.tickets.prefetch_ticket(train);
+            }
+            2 => self
+                .configuration
+                .prefetch_blocks(request.get_path(), |block| {
+                    self.trains.prefetch_block(block);
+                    self.sensors.prefetch_block(block);
+                    self.withholdings.prefetch_block(block);
+                    self.tickets.prefetch_shard(block);
+                }),
+            _ => self.tickets.prefetch_entries(train),
         }
-        self.configuration.prefetch_paths(requests, |block| {
-            self.trains.prefetch_block(block);
-            self.sensors.prefetch_block(block);
-        });
     }
 
     fn apply_request(

@@ -3,6 +3,8 @@
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
+use vumara_authority::{prefetch_counts, prefetch_value};
+
 /// A clone copies one pointer per `PAGE_LENGTH` elements. A write copies its page if it is shared.
 #[derive(Clone)]
 pub struct PagedVec<T, const PAGE_LENGTH: usize> {
@@ -27,6 +29,12 @@ impl<T: Default, const PAGE_LENGTH: usize> PagedVec<T, PAGE_LENGTH> {
         self.pages
             .resize(length.div_ceil(PAGE_LENGTH), default_page);
         self.length = length;
+    }
+
+    /// Prefetches what a write to `index` reads.
+    pub fn prefetch_write(&self, index: usize) {
+        prefetch_counts(&self.pages[index / PAGE_LENGTH]);
+        prefetch_value(&self[index]);
     }
 
     pub fn len(&self) -> usize {

@@ -29,7 +29,19 @@ pub struct TicketStore {
 
 impl TicketStore {
     pub fn prefetch_ticket(&self, train: TrainId) {
-        prefetch_value(&self.records[train.0 as usize]);
+        self.records.prefetch_write(train.0 as usize);
+    }
+
+    /// Follows [`Self::prefetch_ticket`].
+    pub fn prefetch_entries(&self, train: TrainId) {
+        if let Some(ticket) = &self.records[train.0 as usize] {
+            prefetch_value(ticket.entries.as_slice());
+        }
+    }
+
+    pub fn prefetch_shard(&self, block: BlockId) {
+        self.block_index
+            .prefetch_write(block.index() / SHARD_LENGTH);
     }
 
     pub fn import(configuration: &Configuration, snapshot: &Snapshot) -> Self {

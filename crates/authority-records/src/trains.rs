@@ -7,7 +7,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use vumara_authority::{
     BlockId, Configuration, Layout, Passage, Release, RestrictionId, SegmentId, Snapshot, TrainId,
-    TrainRecord, TrainStatus, YieldOrder, prefetch_value,
+    TrainRecord, TrainStatus, YieldOrder,
 };
 
 use crate::paged_vec::PagedVec;
@@ -93,9 +93,13 @@ pub struct TrainStore {
 }
 
 impl TrainStore {
+    pub fn prefetch_train(&self, train: TrainId) {
+        self.records.prefetch_write(train.0 as usize);
+    }
+
     pub fn prefetch_block(&self, block: BlockId) {
-        prefetch_value(&self.holders[block.index()]);
-        prefetch_value(&self.release_times_ms[block.index()]);
+        self.holders.prefetch_write(block.index());
+        self.release_times_ms.prefetch_write(block.index());
     }
 
     pub fn import(layout: &Arc<Layout>, snapshot: &Snapshot) -> Self {

@@ -42,6 +42,10 @@ impl WithholdingStore {
             .collect()
     }
 
+    pub fn prefetch_block(&self, block: BlockId) {
+        vumara_authority::prefetch_value(&self.presence_bits[block.index() / 64]);
+    }
+
     /// Returns the withholding of `block`, unless it is expired at `time_ms`.
     pub fn find_record(&self, block: BlockId, time_ms: u64) -> Option<Withholding> {
         if self.presence_bits[block.index() / 64] & (1 << (block.0 % 64)) == 0 {

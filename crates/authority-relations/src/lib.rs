@@ -95,18 +95,30 @@ impl Authority for Database {
         self.proposes.delete_where(dispatcher, |_| true);
     }
 
-    fn prefetch_requests(&self, requests: &[(TrainId, Request)]) {
-        let trains = requests.iter().map(|&(train, _)| train);
-        for train in trains.clone() {
-            self.holds.prefetch_key(train);
-            self.tickets.prefetch_key(train);
+    fn prefetch_request(&self, level: usize, train: TrainId, request: &Request) {
+        match level {
+            0 => {
+                self.holds.prefetch_key(train);
+                self.tickets.prefetch_key(train);
+                self.configuration.prefetch_layout(request.get_path());
+            }
+            1 => {
+                self.holds.prefetch_group(train);
+                self.tickets.prefetch_ticket(train);
+            }
+            2 => self
+                .configuration
+                .prefetch_blocks(request.get_path(), |block| {
+                    self.observed.prefetch_key(block);
+                    self.held_by.prefetch_writable_key(block);
+                    self.released.prefetch_writable_key(block);
+                    self.tickets.prefetch_block(block);
+                }),
+            _ => {
+                prefetch_value(self.holds.select(train));
+                prefetch_value(self.tickets.get(train).map_or(&[][..], |it| &it.entries));
+            }
         }
-        self.configuration.prefetch_paths(requests, |block| {
-            self.observed.prefetch_key(block);
-            self.held_by.prefetch_key(block);
-            self.released.prefetch_key(block);
-        });
-        trains.for_each(|train| prefetch_value(self.holds.select(train)));
     }
 
     fn apply_request(

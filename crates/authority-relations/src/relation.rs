@@ -45,6 +45,14 @@ impl<K: Key, V: Clone, const KEYS_PER_PAGE: usize> UniqueRelation<K, V, KEYS_PER
         }
     }
 
+    /// Like [`Self::prefetch_key`], before a write.
+    pub fn prefetch_writable_key(&self, key: K) {
+        if let Some(Some(page)) = self.pages.get(Self::locate_key(key).0) {
+            vumara_authority::prefetch_counts(page);
+        }
+        self.prefetch_key(key);
+    }
+
     pub fn get_mut(&mut self, key: K) -> Option<&mut V> {
         self.get(key)?;
         self.get_writable_slot(key).as_mut()
@@ -56,17 +64,21 @@ impl<K: Key, V: Clone, const KEYS_PER_PAGE: usize> UniqueRelation<K, V, KEYS_PER
 
     /// Upserts `tuples`, with one copy-on-write check per run of keys in the same page.
     pub fn upsert_all(&mut self, tuples: impl Iterator<Item = (K, V)>) {
-        let mut tuples = tuples
-            .map(|(key, value)| (Self::locate_key(key), value))
-            .peekable();
-        while let Some(((page_index, offset), value)) = tuples.next() {
+        let mut tuples = tuples.peekable();
+        let mut group = Vec::new();
+        while let Some((key, value)) = tuples.next() {
+            let (page_index, offset) = Self::locate_key(key);
             let page = self.get_writable_page(page_index);
-            page[offset] = Some(value);
-            while let Some(((_, offset), value)) =
-                tuples.next_if(|((index, _), _)| *index == page_index)
+            group.push((offset, value));
+            // The cache misses of one page overlap, which those of the writes alone would not.
+            while let Some((key, value)) =
+                tuples.next_if(|it| Self::locate_key(it.0).0 == page_index)
             {
-                page[offset] = Some(value);
+                let offset = Self::locate_key(key).1;
+                vumara_authority::prefetch_value(&page[offset]);
+                group.push((offset, value));
             }
+            (group.drain(..)).for_each(|(offset, value)| page[offset] = Some(value));
         }
     }
 
@@ -106,7 +118,15 @@ impl<K, V> Default for GroupedRelation<K, V> {
 
 impl<K: Key, V: Clone + Ord> GroupedRelation<K, V> {
     pub fn prefetch_key(&self, key: K) {
-        self.groups.prefetch_key(key);
+        self.groups.prefetch_writable_key(key);
+    }
+
+    /// Follows [`Self::prefetch_key`], and precedes a prefetch of [`Self::select`].
+    pub fn prefetch_group(&self, key: K) {
+        if let Some(group) = self.groups.get(key) {
+            vumara_authority::prefetch_counts(group);
+            vumara_authority::prefetch_value(&**group);
+        }
     }
 
     /// Returns the values with `key` in ascending order.

@@ -32,7 +32,19 @@ fn compute_claim_deadline(ticket: &Ticket) -> u64 {
 
 impl Tickets {
     pub fn prefetch_key(&self, train: TrainId) {
-        self.by_train.prefetch_key(train);
+        self.by_train.prefetch_writable_key(train);
+    }
+
+    /// Follows [`Self::prefetch_key`].
+    pub fn prefetch_ticket(&self, train: TrainId) {
+        if let Some((ticket, _)) = self.by_train.get(train) {
+            vumara_authority::prefetch_counts(ticket);
+            vumara_authority::prefetch_value(&**ticket);
+        }
+    }
+
+    pub fn prefetch_block(&self, block: BlockId) {
+        self.awaited_by.prefetch_key(block);
     }
 
     pub fn get(&self, train: TrainId) -> Option<&Ticket> {

@@ -20,10 +20,17 @@ pub(crate) struct BlockTable {
 }
 
 impl BlockTable {
+    pub fn prefetch_report(&self, block: BlockId) {
+        if let Some(state) = self.states.get(block.index()) {
+            prefetch_value(state);
+            prefetch_value(&self.dates_ms[block.index()]);
+        }
+    }
+
     pub fn prefetch_block(&self, block: BlockId) {
-        prefetch_value(&self.states[block.index()]);
-        prefetch_value(&self.dates_ms[block.index()]);
+        self.prefetch_report(block);
         prefetch_value(&self.has_release[block.index()]);
+        prefetch_value(&self.release_times_ms[block.index()]);
     }
 
     /// Imports the `records` of a snapshot taken at `batch_time_ms`, with no releases.

@@ -33,6 +33,7 @@ impl FenceTable {
     }
 
     /// Starts or ends the fence of the block of `report`. Returns whether the block then has one.
+    #[inline]
     pub fn apply_report(&mut self, report: &Report, batch_time_ms: u64) -> bool {
         let Some(&Fence { block, ends_at_ms }) = self.rows.get(report.block.0) else {
             return false;

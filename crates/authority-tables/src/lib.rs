@@ -33,7 +33,7 @@ use vumara_authority::{
     Authority, BlockId, ChangeConflict, Command, CommandHeader, CommandReply, Configuration,
     DispatcherId, Outcome, Recovery, Removal, Report, Request, SegmentId, SensorState, Serial,
     Snapshot, Succession, SwitchReply, SwitchReport, SwitchReportHeader, Texts, TrainId,
-    TrainReply,
+    TrainReply, iter_with_later_block,
 };
 
 use blocks::BlockTable;
@@ -106,7 +106,8 @@ impl Authority for Tables {
     }
 
     fn apply_reports(&mut self, reports: &[Report]) {
-        for report in reports {
+        for (report, later_block) in iter_with_later_block(reports) {
+            self.blocks.prefetch_report(later_block);
             self.withholdings.apply_report(report, self.batch_time_ms);
             self.blocks.store_report(report, self.batch_time_ms);
             if self.fences.apply_report(report, self.batch_time_ms)
@@ -137,16 +138,29 @@ impl Authority for Tables {
             .delete_expired(dated_before_ms.saturating_add(window_ms));
     }
 
-    fn prefetch_requests(&self, requests: &[(TrainId, Request)]) {
-        for &(train, _) in requests {
-            self.trains.prefetch_train(train);
-            self.tickets.prefetch_ticket(train);
+    fn prefetch_request(&self, level: usize, train: TrainId, request: &Request) {
+        match level {
+            0 => {
+                self.trains.prefetch_train(train);
+                self.tickets.prefetch_ticket(train);
+                self.configuration.prefetch_layout(request.get_path());
+            }
+            1 => {
+                self.trains.prefetch_rear(train);
+                self.tickets.prefetch_entries(train);
+            }
+            2 => self
+                .configuration
+                .prefetch_blocks(request.get_path(), |block| {
+                    self.trains.prefetch_holder(block);
+                    self.blocks.prefetch_block(block);
+                    self.switches.prefetch_row_index(block);
+                }),
+            _ => {
+                self.trains.prefetch_rear_holder(train);
+                self.tickets.prefetch_waiters(train);
+            }
         }
-        self.configuration.prefetch_paths(requests, |block| {
-            self.trains.prefetch_holder(block);
-            self.blocks.prefetch_block(block);
-            self.switches.prefetch_row_index(block);
-        });
     }
 
     fn withdraw_proposals(&mut self, dispatcher: DispatcherId) {

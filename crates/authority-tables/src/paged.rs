@@ -24,9 +24,21 @@ impl<T: Clone> PagedArray<T> {
         page[index as usize % PAGE_SLOT_COUNT].as_ref()
     }
 
+    /// Returns whether no slot was ever written.
+    pub fn is_unused(&self) -> bool {
+        self.pages.is_empty()
+    }
+
     pub fn prefetch_slot(&self, index: u32) {
         if let Some(Some(page)) = self.pages.get(index as usize / PAGE_SLOT_COUNT) {
             vumara_authority::prefetch_value(&page[index as usize % PAGE_SLOT_COUNT]);
+        }
+    }
+
+    /// Prefetches what a write to `index` checks.
+    pub fn prefetch_page(&self, index: u32) {
+        if let Some(Some(page)) = self.pages.get(index as usize / PAGE_SLOT_COUNT) {
+            vumara_authority::prefetch_counts(page);
         }
     }
 

@@ -105,7 +105,8 @@ impl SwitchTable {
 
     /// Returns the stored record of `block`. Read its observation with [`Self::get_observation`].
     pub fn get_record(&self, block: BlockId) -> Option<&SwitchRecord> {
-        self.rows.get(self.get_row_index(block)?)
+        // Without control there is no record, and `row_indexes` is in no cache.
+        (!self.rows.is_unused()).then(|| self.rows.get(self.get_row_index(block)?))?
     }
 
     /// Returns the record of `block`, which must have a switch.

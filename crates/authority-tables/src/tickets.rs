@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use vumara_authority::{
     BlockId, CLAIM_DURATION_MS, Layout, MAX_CLAIM_EXPIRY_COUNT, SegmentId, Snapshot,
-    TICKET_LIFETIME_MS, Ticket, TicketEntry, TrainId,
+    TICKET_LIFETIME_MS, Ticket, TicketEntry, TrainId, prefetch_value,
 };
 
 use crate::paged::PagedArray;
@@ -27,6 +27,21 @@ pub(crate) struct TicketTable {
 impl TicketTable {
     pub fn prefetch_ticket(&self, train: TrainId) {
         self.rows.prefetch_slot(train.0);
+    }
+
+    /// Follows [`Self::prefetch_ticket`].
+    pub fn prefetch_entries(&self, train: TrainId) {
+        if let Some(ticket) = self.rows.get(train.0) {
+            prefetch_value(ticket.entries.as_slice());
+            self.rows.prefetch_page(train.0);
+        }
+    }
+
+    /// Follows [`Self::prefetch_entries`].
+    pub fn prefetch_waiters(&self, train: TrainId) {
+        for entry in self.rows.get(train.0).iter().flat_map(|it| &it.entries) {
+            (self.waiters).prefetch_slot(self.layout.segment_block(entry.segment).0);
+        }
     }
 
     pub fn from_snapshot(layout: &Arc<Layout>, snapshot: &Snapshot) -> Self {

@@ -60,6 +60,19 @@ impl TrainTable {
         prefetch_value(self.get_row(train));
     }
 
+    /// The rear block is often no longer in the requested path.
+    pub fn prefetch_rear(&self, train: TrainId) {
+        self.layout
+            .prefetch_segment(self.get_row(train).rear_segment);
+    }
+
+    /// Follows [`Self::prefetch_rear`].
+    pub fn prefetch_rear_holder(&self, train: TrainId) {
+        if self.is_registered(train) {
+            self.prefetch_holder(self.layout.segment_block(self.get_row(train).rear_segment));
+        }
+    }
+
     pub fn prefetch_holder(&self, block: BlockId) {
         prefetch_value(&self.holders[block.index()]);
     }

@@ -13,6 +13,7 @@ mod input;
 mod monitor;
 mod page;
 mod parameters;
+mod prefetch;
 mod reply;
 mod serial;
 mod snapshot;
@@ -34,6 +35,7 @@ pub use input::{Command, Report, Request, Restriction, SensorState};
 pub use monitor::{SafetyMonitor, Violation};
 pub use page::{PAGE_LENGTH, build_page};
 pub use parameters::{ParameterError, Parameters};
+pub use prefetch::{PREFETCH_LEVEL_COUNT, iter_with_later_block};
 pub use reply::{
     AuthorityEnd, CommandRefusal, CommandReply, Detection, HeldBlock, Obstacle, Outcome,
     ReasonEntry, RequestRefusal, RestrictionDetails, RestrictionKind, RestrictionSummary,
@@ -50,7 +52,9 @@ pub use switch::{
 };
 pub use texts::Texts;
 pub use validation::SnapshotError;
-pub use vumara_layout::{BlockId, Layout, SegmentId, Succession, SwitchPosition, prefetch_value};
+pub use vumara_layout::{
+    BlockId, Layout, SegmentId, Succession, SwitchPosition, prefetch_counts, prefetch_value,
+};
 
 /// The most segments in a path, and the most blocks in a command that permits on-sight movement or
 /// a passage.
@@ -86,25 +90,6 @@ pub struct Configuration {
     pub controls_switches: bool,
     /// The identifiers below `dispatcher_count` that are switch controllers. They confirm no command.
     pub controllers: Controllers,
-}
-
-impl Configuration {
-    /// Prefetches the layout along the paths of `requests`, and then calls `prefetch_block` with some
-    /// of their blocks. Neighbours mostly have adjacent numbers, and so share cache lines.
-    #[inline]
-    pub fn prefetch_paths(
-        &self,
-        requests: &[(TrainId, Request)],
-        mut prefetch_block: impl FnMut(BlockId),
-    ) {
-        let iter_segments = || {
-            let paths = requests.iter().map(|(_, request)| request.get_path());
-            paths.flat_map(|path| path.iter().step_by(4).chain(path.last()).copied())
-        };
-        iter_segments().for_each(|segment| self.layout.prefetch_segment(segment));
-        (iter_segments().filter(|&segment| self.layout.contains_segment(segment)))
-            .for_each(|segment| prefetch_block(self.layout.segment_block(segment)));
-    }
 }
 
 /// Builds an implementation from a snapshot that passed [`Snapshot::validate`].
@@ -143,9 +128,9 @@ pub trait Authority: Send {
     /// Deletes the proposals of `dispatcher`, whose session opening has revoked its earlier keys.
     fn withdraw_proposals(&mut self, dispatcher: DispatcherId);
 
-    /// Announces the next `requests`. An implementation may read its tables for all of them, so that
-    /// the cache misses overlap.
-    fn prefetch_requests(&self, _requests: &[(TrainId, Request)]) {}
+    /// Announces a request, once for each `level` below [`PREFETCH_LEVEL_COUNT`], in ascending order.
+    /// An implementation may prefetch what the previous level points to.
+    fn prefetch_request(&self, _level: usize, _train: TrainId, _request: &Request) {}
 
     /// Executes a train's request.
     fn apply_request(&mut self, train: TrainId, timestamp_ms: u64, request: &Request)

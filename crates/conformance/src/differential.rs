@@ -298,10 +298,9 @@ impl Run<'_> {
         let before = self.model.clone();
         let old_record = before.get_train(train);
         // A replica prefetches before any validation, so no request may cause a panic here.
-        let requests = [(train, request.clone())];
-        self.monitor.prefetch_requests(&requests);
-        for instance in &self.instances {
-            instance.prefetch_requests(&requests);
+        for level in 0..vumara_authority::PREFETCH_LEVEL_COUNT {
+            self.monitor.prefetch_request(level, train, &request);
+            (self.instances.iter()).for_each(|it| it.prefetch_request(level, train, &request));
         }
         let reply = self.compare(&(train, timestamp_ms, &request, &old_record), |authority| {
             authority.apply_request(train, timestamp_ms, &request)

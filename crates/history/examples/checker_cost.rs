@@ -13,7 +13,7 @@ use vumara_layout::{GeneratorConfig, generate_layout};
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{
     AnswerCertificate, AnswerProof, AnswerTree, Batch, ClusterId, DeviceId, DeviceRoster, Input,
-    InputHeader, InputKind, ReplicaId, SignatureDomain, Signer, SigningKey,
+    InputHeader, InputKind, InputRef, ReplicaId, SignatureDomain, Signer, SigningKey,
 };
 use vumara_railway::{Plan, Railway};
 
@@ -116,7 +116,7 @@ fn record_history(
     let mut recorders: Vec<_> = (0..STREAM_COUNT)
         .map(|index| Recorder::create(directory, &index.to_string()))
         .collect::<Result<_, _>>()?;
-    let get_stream = |input: &Input| (input.header.device.0 / 100 % STREAM_COUNT) as usize;
+    let get_stream = |input: InputRef<'_>| (input.header.device.0 / 100 % STREAM_COUNT) as usize;
     let [
         mut input_time,
         mut acknowledgement_time,
@@ -140,7 +140,7 @@ fn record_history(
             .collect();
         let start = Instant::now();
         for input in &inputs {
-            recorders[get_stream(input)].record_input(input, now_us, now_us + 1);
+            recorders[get_stream(input.into())].record_input(input, now_us, now_us + 1);
         }
         (input_time, input_count) = (input_time + start.elapsed(), input_count + inputs.len());
 
@@ -154,7 +154,8 @@ fn record_history(
         );
         let executed = machine.execute_batch(&batch)?;
         now_us += BATCH_INTERVAL_US;
-        let is_received = |input: &Input| !(input.header.device.0 + period).is_multiple_of(100);
+        let is_received =
+            |input: InputRef<'_>| !(input.header.device.0 + period).is_multiple_of(100);
         let start = Instant::now();
         for (input, acknowledgement) in executed
             .iter_acknowledgements()

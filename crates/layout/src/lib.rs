@@ -65,7 +65,7 @@ pub use network::{
 };
 pub use origin::{Coordinate, Origin};
 pub use partition::{AreaBlocks, Assignment, Partition};
-pub use prefetch::prefetch_value;
+pub use prefetch::{prefetch_counts, prefetch_value};
 pub use succession::{Succession, list_removed_blocks, list_successors};
 pub use summary::LayoutSummary;
 pub use text::{escape_invisible, is_invisible, normalize_name, sanitize_name};

@@ -244,22 +244,19 @@ impl Input {
 
     /// The digest of the header and the payload, by which an answer names its input.
     pub fn compute_digest(&self) -> Digest {
-        let mut hasher = HashDomain::INPUT.create_hasher();
-        hasher.update(&self.header.to_bytes());
-        hasher.update(self.payload());
-        hasher.finalize().into()
+        InputRef::from(self).compute_digest()
     }
 
     /// Appends [`Self::compute_digest`] of each of `inputs` to `digests`. `list` is an empty buffer.
     pub fn compute_digests<'a>(
-        inputs: impl Iterator<Item = &'a Self>,
+        inputs: impl Iterator<Item = impl Into<InputRef<'a>>>,
         list: &mut HashList,
         digests: &mut Vec<Digest>,
     ) {
-        for input in inputs {
+        for input in inputs.map(Into::into) {
             list.push_message(|bytes| {
                 bytes.extend_from_slice(&input.header.to_bytes());
-                bytes.extend_from_slice(input.payload());
+                bytes.extend_from_slice(input.payload);
             });
         }
         list.drain_digests(&HashDomain::INPUT, digests);
@@ -305,6 +302,14 @@ impl<'a> From<&'a Input> for InputRef<'a> {
 }
 
 impl InputRef<'_> {
+    /// See [`Input::compute_digest`].
+    pub fn compute_digest(&self) -> Digest {
+        let mut hasher = HashDomain::INPUT.create_hasher();
+        hasher.update(&self.header.to_bytes());
+        hasher.update(self.payload);
+        hasher.finalize().into()
+    }
+
     /// The order of input voting: by slot, then the newest first, then by the remaining fields.
     #[inline]
     pub fn compare_for_voting(&self, other: &Self) -> Ordering {

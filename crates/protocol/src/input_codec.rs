@@ -12,11 +12,11 @@
 //! | `reference_height` | the zigzag difference from that of the previous input that is no open |
 //! | payload | length and bytes, for requests and commands, and with bit 7 |
 
-use crate::packed_inputs::{unpack_inputs, write_blocks, write_inputs};
+use crate::packed_inputs::{unpack_array, unpack_inputs, write_blocks, write_inputs};
 use crate::reader::Reader;
 use crate::{
-    DecodeError, DeviceId, INPUT_HEADER_BYTES, Input, InputHeader, InputKind, InputList, InputRef,
-    PackedInput,
+    DecodeError, DeviceId, INPUT_HEADER_BYTES, Input, InputArray, InputHeader, InputKind,
+    InputList, InputRef, PackedInput,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -211,6 +211,20 @@ impl EncodedInputs {
         let mut inputs = Vec::with_capacity(self.check_input_count()?);
         self.visit_inputs(|input| inputs.push(input.into()))?;
         Ok(inputs)
+    }
+
+    /// Like [`Self::decode`], without an allocation per payload.
+    pub fn decode_array(&self) -> Result<InputArray, DecodeError> {
+        let Some((&PACKED_MARKER, packed)) = self.bytes.split_first() else {
+            let mut inputs = InputArray::default();
+            self.visit_inputs(|input| inputs.push(input))?;
+            return Ok(inputs);
+        };
+        let inputs = unpack_array(packed, self.input_count.min(MAX_PACKED_INPUTS) as usize)?;
+        match inputs.len() == self.input_count as usize {
+            true => Ok(inputs),
+            false => Err(DecodeError::invalid_field("input_count", self.input_count)),
+        }
     }
 
     /// Like [`Self::decode`], and passes each input to `inspect`.

@@ -14,6 +14,7 @@ mod hash_list;
 mod ids;
 mod inheritance;
 mod input;
+mod input_array;
 pub mod input_codec;
 mod input_list;
 mod mac;
@@ -50,6 +51,7 @@ pub use input::{
     REPORT_CLEAR_AFTER_OCCUPIED, REPORT_STATE_MASK, REQUEST_TRAILER_FLAG, encode_continued_session,
     get_layout_tag, is_continuation_nonce,
 };
+pub use input_array::InputArray;
 pub use input_list::{InputList, InputRecord, InputRecords};
 pub use mac::{
     Challenge, DeviceKeys, DeviceSecrets, KeyEntry, KeyRange, KeyTable, MacKey, MacTag,

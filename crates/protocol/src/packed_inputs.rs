@@ -10,8 +10,8 @@ use crate::packed_payload::{
 };
 use crate::reader::Reader;
 use crate::{
-    DecodeError, DeviceId, HeaderWords, INPUT_HEADER_BYTES, Input, InputHeader, InputKind,
-    InputList, InputRef, MAX_COMMAND_BYTES,
+    DecodeError, DeviceId, HeaderWords, INPUT_HEADER_BYTES, Input, InputArray, InputHeader,
+    InputKind, InputList, InputRef, MAX_COMMAND_BYTES,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -193,6 +193,39 @@ pub(crate) fn unpack_inputs(
     })?;
     reader.expect_end()?;
     Ok(inputs)
+}
+
+/// Like [`unpack_inputs`].
+pub(crate) fn unpack_array(
+    bytes: &[u8],
+    max_input_count: usize,
+) -> Result<InputArray, DecodeError> {
+    let mut reader = Reader(bytes);
+    let input_count = read_input_count(&mut reader, max_input_count)?;
+    let mut array = InputArray {
+        rows: Vec::with_capacity(input_count),
+        payloads: Vec::with_capacity(3 * bytes.len()),
+    };
+    let (mut columns, mut buffer) = (Columns::new(), Vec::new());
+    let (mut device, mut next_slot) = (0, 0);
+    for first_index in (0..input_count).step_by(BLOCK_LENGTH) {
+        let row_count = BLOCK_LENGTH.min(input_count - first_index);
+        columns.read_block(&mut reader, row_count, &FIELDS)?;
+        for index in 0..row_count {
+            let header = decode_row(columns.get_row(index), &mut device);
+            if std::mem::replace(&mut next_slot, header.slot() + 1) > header.slot() {
+                return Err(DecodeError::invalid_field("slot", header.slot()));
+            }
+            if header.kind.has_payload() {
+                let payload =
+                    read_payload(&mut reader, header.kind.max_payload_bytes(), &mut buffer)?;
+                array.payloads.extend_from_slice(payload);
+            }
+            array.rows.push((header, array.payloads.len()));
+        }
+    }
+    reader.expect_end()?;
+    Ok(array)
 }
 
 /// Appends the `input_count` `inputs`. They may be in any order, which only costs bytes.

@@ -7,12 +7,15 @@ const CACHE_LINE_BYTES: usize = 64;
 /// How many items ahead of the current one a loop should prefetch.
 pub const PREFETCH_DISTANCE: usize = 24;
 
-/// Prefetches one cache line per 64 bytes of `value`.
+/// Prefetches the cache lines of `value`.
 #[inline(always)]
 pub fn prefetch_value<T: ?Sized>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<u8>();
     for offset in (0..size_of_val(value)).step_by(CACHE_LINE_BYTES) {
         branches::prefetch_read_data::<u8, 0>(start.wrapping_add(offset));
+    }
+    if size_of_val(value) > align_of_val(value) {
+        branches::prefetch_read_data::<u8, 0>(start.wrapping_add(size_of_val(value) - 1));
     }
 }
 

@@ -32,9 +32,11 @@ impl SafetyMonitor {
             holder: NO_HOLDER,
             state: None,
             is_retired: false,
+            has_release: false,
         };
         self.blocks
             .resize(next.layout.block_count() as usize, silent_block);
+        self.release_times_ms.resize(self.blocks.len(), 0);
         self.trains
             .resize_with(next.train_count as usize, Default::default);
         let newly_controlled = (next.layout.blocks())
@@ -107,8 +109,8 @@ impl SafetyMonitor {
             if self.export_block(&self.blocks[block.index()]) == BlockRecord::Silent {
                 self.blocks[block.index()].state = None;
             }
-            let released_at_ms = self.release_times_ms.entry(block).or_default();
-            *released_at_ms = expired_ms.max(*released_at_ms);
+            let released_at_ms = self.find_release_time(block).unwrap_or(0);
+            self.store_release(block, expired_ms.max(released_at_ms));
         }
     }
 }

@@ -21,17 +21,21 @@ pub use violation::Violation;
 
 use crate::{
     BlockId, BlockRecord, Configuration, Detection, Report, Restriction, RestrictionId,
-    SensorState, Snapshot, TrainId, TrainRecord, Withholding,
+    SensorState, Snapshot, TrainId, TrainRecord, Withholding, iter_with_later_block,
+    prefetch_value,
 };
 
 const NO_HOLDER: u32 = u32::MAX;
 
 #[derive(Clone, Copy)]
+#[repr(align(16))]
 struct Block {
     date_ms: u64,
     holder: u32,
     state: Option<SensorState>,
     is_retired: bool,
+    /// Whether its entry of `release_times_ms` counts. An expired release precedes every fresh report.
+    has_release: bool,
 }
 
 /// Checks an implementation's replies against its own holder, detection, closure and passage tables.
@@ -52,10 +56,10 @@ pub struct SafetyMonitor {
     counted_time_ms: u64,
     blocks: Vec<Block>,
     trains: Vec<TrainRecord>,
-    // The hash maps' iteration order reaches no result.
-    release_times_ms: HashMap<BlockId, u64>,
-    releases_pruned_at_ms: u64,
+    release_times_ms: Vec<u64>,
+    withholdings_pruned_at_ms: u64,
     closures: BTreeMap<RestrictionId, Arc<[BlockId]>>,
+    // The map's iteration order reaches no result.
     closure_counts: HashMap<BlockId, u32>,
     passages: PassageTable,
     restorable_blocks: BTreeSet<BlockId>,
@@ -80,6 +84,7 @@ impl SafetyMonitor {
                 holder: NO_HOLDER,
                 state,
                 is_retired: false,
+                has_release: false,
             }
         };
         let mut monitor = Self {
@@ -88,12 +93,8 @@ impl SafetyMonitor {
             counted_time_ms: snapshot.counted_time_ms,
             blocks: snapshot.blocks.iter().map(import_block).collect(),
             trains: snapshot.trains.clone(),
-            release_times_ms: snapshot
-                .releases
-                .iter()
-                .map(|release| (release.block, release.released_at_ms))
-                .collect(),
-            releases_pruned_at_ms: snapshot.batch_time_ms,
+            release_times_ms: vec![0; snapshot.blocks.len()],
+            withholdings_pruned_at_ms: snapshot.batch_time_ms,
             closures: BTreeMap::new(),
             closure_counts: HashMap::default(),
             passages: PassageTable::default(),
@@ -109,6 +110,9 @@ impl SafetyMonitor {
                 .map(|it| (it.block, it.ends_at_ms))
                 .collect(),
         };
+        for release in &snapshot.releases {
+            monitor.store_release(release.block, release.released_at_ms);
+        }
         for succession in &snapshot.successions {
             monitor.blocks[succession.retired.index()].is_retired = true;
         }
@@ -130,6 +134,18 @@ impl SafetyMonitor {
         }
         monitor.restore_switches(snapshot);
         monitor
+    }
+
+    /// Prefetches the holder and the report of `block`, which must exist.
+    #[inline]
+    pub fn prefetch_block(&self, block: BlockId) {
+        prefetch_value(&self.blocks[block.index()]);
+    }
+
+    /// Prefetches the record of `train`, which must exist.
+    #[inline]
+    pub fn prefetch_train(&self, train: TrainId) {
+        prefetch_value(&self.trains[train.0 as usize]);
     }
 
     /// Returns the train whose path has `block`, if there is one.
@@ -160,10 +176,8 @@ impl SafetyMonitor {
         let oldest_ms = self
             .batch_time_ms
             .saturating_sub(parameters.report_max_age_ms);
-        if self.releases_pruned_at_ms < oldest_ms {
-            self.release_times_ms
-                .retain(|_, time_ms| *time_ms >= oldest_ms);
-            self.releases_pruned_at_ms = self.batch_time_ms;
+        if self.withholdings_pruned_at_ms < oldest_ms {
+            self.withholdings_pruned_at_ms = self.batch_time_ms;
             self.prune_withholdings();
         }
     }
@@ -173,7 +187,8 @@ impl SafetyMonitor {
         let latest_ms = self
             .batch_time_ms
             .saturating_add(self.configuration.parameters.report_max_lead_ms);
-        for report in reports {
+        for (report, later_block) in iter_with_later_block(reports) {
+            self.prefetch_block(later_block);
             let block = &mut self.blocks[report.block.index()];
             let is_too_far_ahead =
                 report.state == SensorState::Clear && report.timestamp_ms > latest_ms;
@@ -207,15 +222,14 @@ impl SafetyMonitor {
         if let Some(train) = trains.position(|(expected, record)| expected != record) {
             return fail(format!("train={train}"));
         }
-        let release_count = self
-            .release_times_ms
-            .values()
-            .filter(|&&time_ms| self.is_fresh(time_ms, self.batch_time_ms))
-            .count();
-        let are_releases_known = snapshot.releases.iter().all(|release| {
-            self.release_times_ms.get(&release.block) == Some(&release.released_at_ms)
-        });
-        if release_count != snapshot.releases.len() || !are_releases_known {
+        let releases = (self.configuration.layout.blocks())
+            .filter_map(|block| Some((block, self.find_release_time(block)?)))
+            .filter(|&(_, time_ms)| self.is_fresh(time_ms, self.batch_time_ms));
+        if !releases.eq(snapshot
+            .releases
+            .iter()
+            .map(|it| (it.block, it.released_at_ms)))
+        {
             return fail("the releases".into());
         }
         if !list_closures(snapshot).eq(self.closures.iter().map(|(id, blocks)| (*id, &blocks[..])))
@@ -285,7 +299,16 @@ impl SafetyMonitor {
         }
         self.set_switch_lock(block, false);
         self.blocks[block.index()].holder = NO_HOLDER;
-        self.release_times_ms.insert(block, self.batch_time_ms);
+        self.store_release(block, self.batch_time_ms);
+    }
+
+    fn store_release(&mut self, block: BlockId, time_ms: u64) {
+        self.blocks[block.index()].has_release = true;
+        self.release_times_ms[block.index()] = time_ms;
+    }
+
+    fn find_release_time(&self, block: BlockId) -> Option<u64> {
+        (self.blocks[block.index()].has_release).then(|| self.release_times_ms[block.index()])
     }
 }
 

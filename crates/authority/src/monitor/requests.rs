@@ -10,14 +10,23 @@ use crate::{
 const UNLISTED: u32 = u32::MAX - 1;
 
 impl SafetyMonitor {
-    /// Prefetches what checking `requests` will read. Each train must exist.
-    pub fn prefetch_requests(&self, requests: &[(TrainId, Request)]) {
-        let records = (requests.iter()).map(|(train, _)| &self.trains[train.0 as usize]);
-        records.clone().for_each(prefetch_value);
-        (self.configuration).prefetch_paths(requests, |block| {
-            prefetch_value(&self.blocks[block.index()])
-        });
-        records.for_each(|record| prefetch_value(&record.path[..]));
+    /// Like [`crate::Authority::prefetch_request`]. `train` must exist.
+    #[inline]
+    pub fn prefetch_request(&self, level: usize, train: TrainId, request: &Request) {
+        match level {
+            0 => {
+                self.prefetch_train(train);
+                self.configuration.prefetch_layout(request.get_path());
+            }
+            1 => prefetch_value(self.get_path(train)),
+            2 => self
+                .configuration
+                .prefetch_blocks(request.get_path(), |block| {
+                    self.prefetch_block(block);
+                    prefetch_value(&self.release_times_ms[block.index()]);
+                }),
+            _ => {}
+        }
     }
 
     /// Checks the reply to a request of `train`, which must exist, and records its effect.
@@ -292,8 +301,8 @@ impl SafetyMonitor {
         }
         match (is_registration, self.get_detection(block, judged_at_ms)) {
             (true, Detection::Occupied) => Ok(()),
-            (false, Detection::Clear) => match self.release_times_ms.get(&block) {
-                Some(&released_at_ms) if entry.date_ms <= released_at_ms => {
+            (false, Detection::Clear) => match self.find_release_time(block) {
+                Some(released_at_ms) if entry.date_ms <= released_at_ms => {
                     Err(Violation::EarlyGrant { train, block })
                 }
                 _ => Ok(()),

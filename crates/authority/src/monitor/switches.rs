@@ -81,7 +81,9 @@ impl SafetyMonitor {
         self.configuration.controls_switches
             && !entry.is_locked
             && self.get_detection(block, judged_at_ms) == Detection::Clear
-            && (self.release_times_ms.get(&block)).is_none_or(|&it| it < track.date_ms)
+            && self
+                .find_release_time(block)
+                .is_none_or(|it| it < track.date_ms)
             && self.find_withholding(block).is_none()
             && command.positions.iter().all(|position| {
                 entry.find_clamp(position.switch_index).is_none()

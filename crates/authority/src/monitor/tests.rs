@@ -1,8 +1,8 @@
 use super::*;
-use crate::{Layout, Parameters};
+use crate::{Layout, Parameters, Release};
 
 #[test]
-fn expired_releases_are_discarded() {
+fn snapshot_must_have_exactly_the_unexpired_releases() {
     let configuration = Configuration {
         layout: Arc::new(Layout::straight_line(100)),
         parameters: Parameters {
@@ -19,7 +19,25 @@ fn expired_releases_are_discarded() {
     for second in 0..100 {
         monitor.begin_batch(u64::from(second + 1) * 1001);
         monitor.release_block(TrainId(0), BlockId(second), false);
-        // A release matters for 6 s, and the map is pruned about as often.
-        assert!(monitor.release_times_ms.len() <= 14, "second={second}");
+        let create_snapshot = |first_second: u32| Snapshot {
+            batch_time_ms: monitor.batch_time_ms,
+            counted_time_ms: monitor.counted_time_ms,
+            releases: Vec::from_iter((first_second..=second).map(|it| Release {
+                block: BlockId(it),
+                released_at_ms: u64::from(it + 1) * 1001,
+            })),
+            ..Snapshot::genesis(&configuration)
+        };
+        // A release matters for 6 s.
+        for first_second in 0..=second {
+            let result = monitor.check_snapshot(&create_snapshot(first_second));
+            let expected = first_second == second.saturating_sub(5);
+            assert_eq!(
+                result.is_ok(),
+                expected,
+                "second={second} first_second={first_second}"
+            );
+        }
+        assert_eq!(monitor.release_times_ms.len(), 100);
     }
 }

@@ -5,10 +5,9 @@ use super::routes::Routes;
 use crate::handoff::OutgoingNotification;
 use crate::watcher::{Priority, Watcher};
 use crate::{Outbox, StateMachine};
-use std::cmp::Reverse;
 use vumara_authority::TrainId;
 use vumara_consensus::Micros;
-use vumara_protocol::prefetch::iter_prefetched;
+use vumara_protocol::prefetch::{PREFETCH_DISTANCE, iter_prefetched};
 use vumara_protocol::{DeviceClass, DeviceId, DeviceRoster};
 
 /// An [`OutgoingNotification`] without its connection.
@@ -66,8 +65,13 @@ impl Notifier {
                 occupied_segment,
             })
         };
-        for occupation in watcher.watches.take_occupations() {
-            if let Some(device) = roster.get_device_id(DeviceClass::Train(occupation.train.0)) {
+        let occupations = watcher.watches.take_occupations();
+        let find_device = |train: TrainId| roster.get_device_id(DeviceClass::Train(train.0));
+        for (index, occupation) in occupations.iter().enumerate() {
+            let later = occupations.get(index + PREFETCH_DISTANCE);
+            (later.and_then(|it| find_device(it.train)))
+                .inspect(|&it| self.pacer.prefetch_bucket(it));
+            if let Some(device) = find_device(occupation.train) {
                 match self.pacer.try_take_token(now, device, Priority::Urgent) {
                     Ok(()) => select(device, true, Some(occupation.segment.0)),
                     Err(_) => (watcher.watches).outdate_train(occupation.train, Priority::Urgent),
@@ -76,14 +80,20 @@ impl Notifier {
         }
         let mut devices = watcher.take_outdated_devices(&roster);
         devices.extend(std::iter::from_fn(|| self.pacer.pop_due(now)));
-        (devices.iter()).for_each(|&(device, _)| self.pacer.prefetch_bucket(device));
-        devices.sort_unstable_by_key(|&(device, priority)| (device, Reverse(priority)));
+        devices.sort_unstable_by_key(|&(device, priority)| {
+            u64::from(device.0) << 8 | u64::from(!(priority as u8))
+        });
         devices.dedup_by_key(|(device, _)| *device);
-        for (device, priority) in devices {
-            let train = match roster.classify_device(device) {
-                Some(DeviceClass::Train(train)) => Some(TrainId(train)),
-                _ => None,
-            };
+        let find_train = |device| match roster.classify_device(device) {
+            Some(DeviceClass::Train(train)) => Some(TrainId(train)),
+            _ => None,
+        };
+        for (index, &(device, priority)) in devices.iter().enumerate() {
+            if let Some(&(later, _)) = devices.get(index + PREFETCH_DISTANCE) {
+                self.pacer.prefetch_bucket(later);
+                find_train(later).inspect(|&train| watcher.watches.prefetch_watch(train));
+            }
+            let train = find_train(device);
             // The train may have requested again meanwhile.
             if train.is_some_and(|train| !watcher.watches.is_pending(train)) {
                 continue;

@@ -49,7 +49,7 @@ impl Replies {
         routes: &mut Routes,
         outboxes: &mut [Outbox],
     ) {
-        let get_header = |input_index: u32| executed.inputs[input_index as usize].header;
+        let get_header = |input_index: u32| *executed.inputs.get_header(input_index as usize);
         let verdicts = executed.sensor_verdicts.iter();
         for verdict in table.iter_prefetched(verdicts, |item| get_header(item.input_index).device) {
             let header = get_header(verdict.input_index);

@@ -5,7 +5,7 @@ use super::clock::Timestamps;
 use super::rules_version::RulesVersion;
 use super::session::{Session, is_state_change};
 use super::table::{DeviceTable, TableWriter};
-use vumara_protocol::{BatchId, Input, LayoutTag, Outcome};
+use vumara_protocol::{BatchId, InputRef, LayoutTag, Outcome};
 
 pub(super) struct Admission<'a> {
     pub(super) version: RulesVersion,
@@ -19,16 +19,16 @@ pub(super) struct Admission<'a> {
 impl Admission<'_> {
     /// Applies the session rules. Returns `None` if `input` is ignored.
     #[inline]
-    pub(super) fn admit_input(&mut self, input_index: u32, input: &Input) -> Option<Verdict> {
+    pub(super) fn admit_input(&mut self, input_index: u32, input: InputRef<'_>) -> Option<Verdict> {
         self.admit_device_input(input_index, input, false)
     }
 
     /// The sensor of a retired block opens no session, and its reports are ignored.
-    #[inline]
+    #[inline(always)]
     pub(super) fn admit_device_input(
         &mut self,
         input_index: u32,
-        input: &Input,
+        input: InputRef<'_>,
         is_retired_sensor: bool,
     ) -> Option<Verdict> {
         let header = &input.header;
@@ -42,8 +42,7 @@ impl Admission<'_> {
             Outcome::Executed if stored.height < self.timestamps.clock.start_height => return None,
             Outcome::Executed if is_retired_sensor => return None,
             Outcome::Executed | Outcome::KeysRevoked => {}
-            _ if !is_retired_sensor
-                && self.layout_tags.iter().any(|tag| tag == input.payload()) => {}
+            _ if !is_retired_sensor && self.layout_tags.iter().any(|tag| tag == input.payload) => {}
             _ => (outcome, session) = (Outcome::LayoutMismatch, stored.number()),
         }
         if is_state_change(outcome) {

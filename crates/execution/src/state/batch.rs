@@ -15,9 +15,10 @@ use vumara_authority::{
 };
 use vumara_change::{ChangeRefusal, ClusterCommand, ClusterReply, CommandContext, Configurations};
 use vumara_protocol::frame::Acknowledgement;
+use vumara_protocol::prefetch::PREFETCH_DISTANCE;
 use vumara_protocol::{
-    Answer, BatchId, DeviceClass, Digest, Input, InputKind, Outcome, REPORT_CLEAR_AFTER_OCCUPIED,
-    REPORT_STATE_MASK,
+    Answer, BatchId, DeviceClass, Digest, InputArray, InputKind, InputRef, Outcome,
+    REPORT_CLEAR_AFTER_OCCUPIED, REPORT_STATE_MASK,
 };
 
 /// The outcome of one input, and the session number that its answer states.
@@ -34,7 +35,7 @@ pub struct ExecutedBatch {
     /// The batch.
     pub batch: BatchId,
     /// All of its inputs, in slot order.
-    pub inputs: Vec<Input>,
+    pub inputs: InputArray,
     pub(crate) sensor_verdicts: Vec<Verdict>,
     /// The input index of each of `answers`.
     pub(crate) answered_indexes: Vec<u32>,
@@ -54,9 +55,9 @@ impl ExecutedBatch {
     }
 
     /// Iterates over the sensors' answered inputs, in device order.
-    pub fn iter_acknowledgements(&self) -> impl Iterator<Item = (&Input, Acknowledgement)> {
+    pub fn iter_acknowledgements(&self) -> impl Iterator<Item = (InputRef<'_>, Acknowledgement)> {
         self.sensor_verdicts.iter().map(|verdict| {
-            let input = &self.inputs[verdict.input_index as usize];
+            let input = self.inputs.get_input(verdict.input_index as usize);
             let acknowledgement = Acknowledgement {
                 device: input.header.device,
                 sequence: input.header.sequence,
@@ -70,8 +71,9 @@ impl ExecutedBatch {
     }
 
     /// Iterates over the answered inputs of trains, controllers and dispatchers, in execution order.
-    pub fn iter_answers(&self) -> impl Iterator<Item = (&Input, &Answer)> + Clone {
-        let inputs = (self.answered_indexes.iter()).map(|&index| &self.inputs[index as usize]);
+    pub fn iter_answers(&self) -> impl Iterator<Item = (InputRef<'_>, &Answer)> + Clone {
+        let inputs =
+            (self.answered_indexes.iter()).map(|&index| self.inputs.get_input(index as usize));
         inputs.zip(self.answers.iter().map(Arc::as_ref))
     }
 }
@@ -91,11 +93,11 @@ struct BatchRun<'a> {
 pub(super) fn run_batch(
     state: &mut CurrentState,
     batch: BatchId,
-    inputs: Vec<Input>,
+    inputs: InputArray,
 ) -> Result<ExecutedBatch, ExecutionError> {
     let mut executed = ExecutedBatch {
         batch,
-        inputs: Vec::new(),
+        inputs: InputArray::default(),
         sensor_verdicts: Vec::with_capacity(inputs.len()),
         answered_indexes: Vec::new(),
         answers: Vec::new(),
@@ -108,7 +110,7 @@ pub(super) fn run_batch(
         run.cluster_commands
     };
     for (input_index, dispatcher, command) in cluster_commands {
-        let input = &inputs[input_index as usize];
+        let input = inputs.get_input(input_index as usize);
         let mut run = BatchRun::new(state, &mut executed);
         let Some(verdict) = run.admission.admit_input(input_index, input) else {
             continue;
@@ -174,14 +176,14 @@ impl<'a> BatchRun<'a> {
         }
     }
 
-    fn execute_inputs(&mut self, inputs: &[Input]) -> Result<(), ExecutionError> {
+    fn execute_inputs(&mut self, inputs: &InputArray) -> Result<(), ExecutionError> {
         let mut reports = Vec::with_capacity(inputs.len());
         let mut later_reports = Vec::new();
         let (mut switch_reports, mut commands, mut requests) = (Vec::new(), Vec::new(), Vec::new());
         let mut previous_slot = None;
-        let prefetched =
-            (self.admission.table).iter_prefetched(inputs.iter(), |input| input.header.device);
-        for (input_index, input) in (0..).zip(prefetched) {
+        for (input_index, input) in (0..).zip(inputs.iter()) {
+            let later_index = (inputs.len() - 1).min(input_index as usize + PREFETCH_DISTANCE);
+            (self.admission.table).prefetch_record(inputs.get_header(later_index).device);
             // Ordering does not know the roster, which changes.
             let slot = Some(input.header.slot());
             let (true, Ok(class)) = (slot > previous_slot, input.validate(&self.recorder.roster))
@@ -230,6 +232,7 @@ impl<'a> BatchRun<'a> {
         let (admission, recorder) = (&mut self.admission, &mut self.recorder);
         execute_requests(requests, admission, self.authority, recorder)?;
         self.apply_reports(&later_reports);
+        (self.recorder).call_watcher(|watcher, context| watcher.refresh_stale_sensors(context));
         Ok(())
     }
 
@@ -240,11 +243,11 @@ impl<'a> BatchRun<'a> {
             .call_watcher(|watcher, context| watcher.handle_reports(context, reports));
     }
 
-    #[inline]
+    #[inline(always)]
     fn execute_sensor_input(
         &mut self,
         input_index: u32,
-        input: &Input,
+        input: InputRef<'_>,
         block: BlockId,
     ) -> Option<Report> {
         use SensorState::{Clear, Disturbed, Occupied};
@@ -267,7 +270,7 @@ impl<'a> BatchRun<'a> {
     fn execute_open(
         &mut self,
         input_index: u32,
-        input: &Input,
+        input: InputRef<'_>,
         class: DeviceClass,
     ) -> Result<(), ExecutionError> {
         let stored = self.admission.table.load_session(input.header.device);
@@ -306,10 +309,10 @@ impl<'a> BatchRun<'a> {
     fn execute_switch_report(
         &mut self,
         input_index: u32,
-        input: &Input,
+        input: InputRef<'_>,
         block: BlockId,
     ) -> Result<(), ExecutionError> {
-        let Ok(payload) = ControllerPayload::decode(input.payload()) else {
+        let Ok(payload) = ControllerPayload::decode(input.payload) else {
             return Ok(());
         };
         let Some(verdict) = self.admission.admit_input(input_index, input) else {
@@ -335,11 +338,11 @@ impl<'a> BatchRun<'a> {
     fn execute_command(
         &mut self,
         input_index: u32,
-        input: &Input,
+        input: InputRef<'_>,
         dispatcher: DispatcherId,
     ) -> Result<(), ExecutionError> {
-        let Some(command) = self.admission.version.decode_command(input.payload()) else {
-            if let Ok(command) = ClusterCommand::decode(input.payload()) {
+        let Some(command) = self.admission.version.decode_command(input.payload) else {
+            if let Ok(command) = ClusterCommand::decode(input.payload) {
                 self.cluster_commands
                     .push((input_index, dispatcher, command));
             }

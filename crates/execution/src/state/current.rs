@@ -182,7 +182,7 @@ impl CurrentState {
         if let Some(dated_before_ms) = self.configurations.begin_batch(batch, time_ms, window_ms) {
             self.authority.expire_commands(dated_before_ms);
         }
-        let executed = batch::run_batch(self, batch.id(), batch.inputs().decode()?)?;
+        let executed = batch::run_batch(self, batch.id(), batch.inputs().decode_array()?)?;
         self.configurations.finish_batch(batch);
         Ok(executed)
     }

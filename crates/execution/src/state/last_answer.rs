@@ -3,7 +3,7 @@
 use super::session::Session;
 use std::sync::{Arc, LazyLock};
 use vumara_authority::{Encoding, Outcome, TrainReply};
-use vumara_protocol::{Answer, Digest, Input, InputKind, LayoutTag};
+use vumara_protocol::{Answer, Digest, Input, InputKind, InputRef, LayoutTag};
 
 /// The reply to the open of a train that holds no block, and is neither stopped nor removed.
 static IDLE_DECISION: LazyLock<Vec<u8>> = LazyLock::new(|| {
@@ -32,9 +32,9 @@ pub(super) enum LastAnswer {
 impl LastAnswer {
     /// Returns [`Self::IdleOpen`] if that can represent the answer to `input` with `decision`.
     #[inline]
-    pub(super) fn find_idle_open(input: &Input, decision: &[u8]) -> Option<Self> {
+    pub(super) fn find_idle_open(input: InputRef<'_>, decision: &[u8]) -> Option<Self> {
         (input.header.kind == InputKind::Open && decision == *IDLE_DECISION)
-            .then(|| input.payload().try_into().ok().map(Self::IdleOpen))?
+            .then(|| input.payload.try_into().ok().map(Self::IdleOpen))?
     }
 
     #[inline]

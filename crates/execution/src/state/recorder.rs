@@ -10,7 +10,7 @@ use crate::watcher::{Context, Watcher, WatcherGuard};
 use std::sync::Arc;
 use vumara_authority::{Encoding, Layout, SafetyMonitor, Violation};
 use vumara_protocol::frame::MAX_DECISION_BYTES;
-use vumara_protocol::{Answer, DeviceRoster, Digest, Input, InputKind};
+use vumara_protocol::{Answer, DeviceRoster, Digest, InputKind, InputRef};
 
 pub(super) struct Recorder<'a> {
     pub(super) roster: DeviceRoster,
@@ -83,7 +83,12 @@ impl Recorder<'_> {
 
     /// Takes `self.decision`. The device's previous answer is overwritten where it is not shared:
     /// freeing it would hand the allocator a cold block, and each reuse would miss the cache.
-    pub(super) fn record_answer(&mut self, input: &Input, input_digest: Digest, verdict: Verdict) {
+    pub(super) fn record_answer(
+        &mut self,
+        input: InputRef<'_>,
+        input_digest: Digest,
+        verdict: Verdict,
+    ) {
         let index = (input.header.device.0 - self.roster.initial_counts()[0]) as usize;
         let mut stored = is_state_change(verdict.outcome).then(|| &mut self.last_answers[index]);
         let mut answer = Answer {

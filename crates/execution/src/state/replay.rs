@@ -74,7 +74,7 @@ impl Replay {
         });
         Ok(ExecutedBatch {
             batch: batch.id(),
-            inputs,
+            inputs: inputs.iter().collect(),
             sensor_verdicts: sensor_verdicts.collect(),
             answered_indexes: replayed.answered_indexes,
             answers: replayed.answers,

@@ -172,9 +172,21 @@ pub(crate) struct TableWriter<'a> {
 }
 
 impl TableWriter<'_> {
-    #[inline]
+    #[inline(always)]
     pub(crate) fn store_session(&mut self, session: &Session) {
         let device = session.last_input.device;
+        let record = self.table.get_record(device);
+        if !self.undo_logs.is_empty() {
+            self.save_session(device);
+        }
+        record.last_input.store(&session.last_input);
+        record.height.store(session.height, Relaxed);
+        record.batch_time_ms.store(session.batch_time_ms, Relaxed);
+    }
+
+    /// Adds the session of `device` to each undo log that lacks it.
+    #[inline(never)]
+    fn save_session(&mut self, device: DeviceId) {
         let (record, index) = (self.table.get_record(device), device.0 as usize);
         for log in self.undo_logs.iter_mut() {
             let (word, bit) = (&mut log.saved_bits[index / 64], 1 << (index % 64));
@@ -183,9 +195,6 @@ impl TableWriter<'_> {
                 log.chunks[index / CHUNK_DEVICE_COUNT].push(record.load_session(device));
             }
         }
-        record.last_input.store(&session.last_input);
-        record.height.store(session.height, Relaxed);
-        record.batch_time_ms.store(session.batch_time_ms, Relaxed);
     }
 }
 

@@ -5,7 +5,7 @@ use super::{Context, Priority, Watcher};
 use vumara_authority::{
     BlockId, Command, CommandReply, Detection, Restriction, RestrictionId, SafetyMonitor, TrainId,
 };
-use vumara_protocol::Input;
+use vumara_protocol::InputRef;
 
 impl Watcher {
     /// Call it before the rules execute `command`.
@@ -19,12 +19,12 @@ impl Watcher {
     pub(crate) fn handle_command(
         &mut self,
         context: &Context<'_>,
-        input: &Input,
+        input: InputRef<'_>,
         command: &Command,
         reply: &CommandReply,
     ) {
         let command = command.split_serial().0;
-        self.refresh_shown_sensors(context, input, command, reply);
+        self.refresh_shown_sensors(input, command, reply);
         if !matches!(
             reply,
             CommandReply::Applied | CommandReply::Imposed(_) | CommandReply::PartlyImposed { .. }
@@ -76,8 +76,7 @@ impl Watcher {
     /// Refreshes the sensors whose age may be why `reply` shows no clear track.
     fn refresh_shown_sensors(
         &mut self,
-        context: &Context<'_>,
-        input: &Input,
+        input: InputRef<'_>,
         command: &Command,
         reply: &CommandReply,
     ) {
@@ -103,7 +102,7 @@ impl Watcher {
             },
             _ => return,
         };
-        self.refresh_sensors(context, input, blocks.iter().copied());
+        self.refresh_sensors(input, blocks.iter().copied());
     }
 
     fn handle_restriction(

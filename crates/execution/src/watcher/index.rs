@@ -1,79 +1,115 @@
 //! The trains that watch each subject.
 
 use super::watches::Subject;
-use foldhash::HashMap;
 use std::collections::BTreeSet;
-use std::collections::hash_map::Entry;
 use std::ops::RangeInclusive;
 use vumara_authority::{BlockId, TrainId};
+use vumara_protocol::prefetch::prefetch_item;
+
+/// Set in an entry of [`WatcherIndex::first_watchers`] if its block is also in `others`.
+const OTHERS_FLAG: u32 = 1 << 31;
 
 #[derive(Default)]
 pub(super) struct WatcherIndex {
-    /// One watcher per block. Most watches are of a block that no other train watches, and a
-    /// lookup in `others` would miss the cache at each level. The iteration order reaches no result.
-    first_watchers: HashMap<BlockId, FirstWatcher>,
+    /// By block, one more than the number of one watcher, or 0. Most watches are of a block that no
+    /// other train watches, and a lookup in `others` would miss the cache at each level.
+    first_watchers: Vec<u32>,
+    /// By train, whether `others` has it as a [`Subject::Claimant`].
+    claimant_flags: Vec<bool>,
     others: BTreeSet<(Subject, TrainId)>,
 }
 
-struct FirstWatcher {
-    /// Absent if it has left before the others.
-    train: Option<TrainId>,
-    /// The block's entries in [`WatcherIndex::others`].
-    other_count: u32,
+fn decode_watcher(entry: u32) -> Option<TrainId> {
+    (entry & !OTHERS_FLAG).checked_sub(1).map(TrainId)
 }
 
 impl WatcherIndex {
+    pub(super) fn grow_to(&mut self, block_count: usize, train_count: usize) {
+        self.first_watchers.resize(block_count, 0);
+        self.claimant_flags.resize(train_count, false);
+    }
+
+    #[inline]
+    pub(super) fn prefetch_block(&self, block: BlockId) {
+        prefetch_item(&self.first_watchers, block.index());
+    }
+
+    /// Returns one of the watchers of `block`, unless that one has left before the others.
+    #[inline]
+    pub(super) fn find_first_watcher(&self, block: BlockId) -> Option<TrainId> {
+        decode_watcher(*self.first_watchers.get(block.index())?)
+    }
+
     /// `train` does not watch `subject` yet.
     pub(super) fn insert_watcher(&mut self, subject: Subject, train: TrainId) {
-        if let Subject::Block(block) = subject {
-            let first = self.first_watchers.entry(block).or_insert(FirstWatcher {
-                train: None,
-                other_count: 0,
-            });
-            if *first.train.get_or_insert(train) == train {
-                return;
+        match subject {
+            Subject::Block(block) if self.find_first_watcher(block).is_none() => {
+                self.first_watchers[block.index()] |= train.0 + 1;
             }
-            first.other_count += 1;
+            _ => {
+                self.others.insert((subject, train));
+                self.set_others_flag(subject, true);
+            }
         }
-        self.others.insert((subject, train));
     }
 
     /// `train` watches `subject`.
     pub(super) fn remove_watcher(&mut self, subject: Subject, train: TrainId) {
-        if let Subject::Block(block) = subject
-            && let Entry::Occupied(mut entry) = self.first_watchers.entry(block)
-        {
-            let first = entry.get_mut();
-            let was_first = first.train.take_if(|it| *it == train).is_some();
-            first.other_count -= u32::from(!was_first);
-            if first.train.is_none() && first.other_count == 0 {
-                entry.remove();
+        match subject {
+            Subject::Block(block) if self.find_first_watcher(block) == Some(train) => {
+                self.first_watchers[block.index()] &= OTHERS_FLAG;
             }
-            if was_first {
-                return;
+            _ => {
+                self.others.remove(&(subject, train));
+                let has_others = self.iter_others(subject..=subject).next().is_some();
+                self.set_others_flag(subject, has_others);
             }
         }
-        self.others.remove(&(subject, train));
     }
 
-    /// Returns the watchers of `subjects`, which are one block, all blocks or no block.
-    pub(super) fn list_watchers(&self, subjects: RangeInclusive<Subject>) -> Vec<TrainId> {
-        let mut trains = Vec::new();
-        match (*subjects.start(), *subjects.end()) {
-            (Subject::Block(block), Subject::Block(last_block)) if block == last_block => {
-                let first = self.first_watchers.get(&block);
-                trains.extend(first.and_then(|first| first.train));
-                if first.is_none_or(|first| first.other_count == 0) {
-                    return trains;
-                }
+    fn set_others_flag(&mut self, subject: Subject, value: bool) {
+        match subject {
+            Subject::Block(block) => {
+                let entry = &mut self.first_watchers[block.index()];
+                *entry = *entry & !OTHERS_FLAG | if value { OTHERS_FLAG } else { 0 };
             }
-            (Subject::Block(_), _) => {
-                trains.extend(self.first_watchers.values().filter_map(|it| it.train))
+            Subject::Claimant(train) if (train.0 as usize) < self.claimant_flags.len() => {
+                self.claimant_flags[train.0 as usize] = value;
             }
             _ => {}
         }
+    }
+
+    fn iter_others(&self, subjects: RangeInclusive<Subject>) -> impl Iterator<Item = TrainId> {
         let range = (*subjects.start(), TrainId(0))..=(*subjects.end(), TrainId(u32::MAX));
-        trains.extend(self.others.range(range).map(|&(_, train)| train));
-        trains
+        self.others.range(range).map(|&(_, train)| train)
+    }
+
+    /// Calls `visit` for the watchers of `subjects`, which are one block, all blocks or no block.
+    #[inline]
+    pub(super) fn visit_watchers(
+        &self,
+        subjects: RangeInclusive<Subject>,
+        mut visit: impl FnMut(TrainId),
+    ) {
+        let has_others = match (*subjects.start(), *subjects.end()) {
+            (Subject::Block(block), Subject::Block(last_block)) if block == last_block => {
+                let entry = self.first_watchers.get(block.index()).copied().unwrap_or(0);
+                decode_watcher(entry).into_iter().for_each(&mut visit);
+                entry & OTHERS_FLAG != 0
+            }
+            (Subject::Block(_), _) => {
+                let entries = self.first_watchers.iter().copied();
+                entries.filter_map(decode_watcher).for_each(&mut visit);
+                true
+            }
+            (Subject::Claimant(train), Subject::Claimant(last_train)) if train == last_train => {
+                self.claimant_flags.get(train.0 as usize) != Some(&false)
+            }
+            _ => true,
+        };
+        if has_others {
+            self.iter_others(subjects).for_each(visit);
+        }
     }
 }

@@ -19,11 +19,15 @@ use foldhash::HashMap;
 use switches::SwitchWatches;
 use vumara_authority::{
     BlockId, Configuration, Detection, Encoding, Layout, Report, RestrictionId, SafetyMonitor,
-    SegmentId, SensorState, Ticket, TrainId, TrainReply,
+    SegmentId, SensorState, Ticket, TrainId, TrainReply, iter_with_later_block,
 };
-use vumara_protocol::prefetch::visit_prefetched;
-use vumara_protocol::{DeviceClass, DeviceId, DeviceRoster, Input, InputKind, REPORT_STATE_MASK};
+use vumara_protocol::{
+    DeviceClass, DeviceId, DeviceRoster, InputKind, InputRef, REPORT_STATE_MASK,
+};
 use watches::{Subject, Watches};
+
+/// The triggered reports whose state is loaded together.
+const TRIGGERED_CHUNK_LENGTH: usize = 64;
 
 /// Why a device is notified.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,6 +79,8 @@ pub(crate) struct Watcher {
     /// change. The map's iteration order reaches no result.
     restricted_blocks: HashMap<RestrictionId, Box<[BlockId]>>,
     outdated_sensors: Vec<(BlockId, Priority)>,
+    /// The blocks whose `Clear` must have at least this reference height: see [`Self::refresh_sensors`].
+    unchecked_sensors: Vec<(BlockId, u64)>,
     /// See [`Self::record_path`].
     previous_path: Vec<SegmentId>,
     /// The logical time of the last batch.
@@ -133,18 +139,19 @@ impl Watcher {
 
     pub(crate) fn handle_reports(&mut self, context: &Context<'_>, reports: &[Report]) {
         self.switches.handle_reports(reports);
-        visit_prefetched(
-            &mut self.watches,
-            reports.iter(),
-            |watches, report| watches.prefetch_block(report.block),
-            |watches, report| {
-                let state = match (report.state, report.timestamp_ms) {
-                    (SensorState::Clear, u64::MAX) => SensorState::Disturbed,
-                    (state, _) => state,
-                };
-                watches.handle_report(context, report.block, state);
-            },
-        );
+        let mut triggered = Vec::new();
+        for (report, later_block) in iter_with_later_block(reports) {
+            self.watches.prefetch_block(later_block);
+            let state = match (report.state, report.timestamp_ms) {
+                (SensorState::Clear, u64::MAX) => SensorState::Disturbed,
+                (state, _) => state,
+            };
+            if self.watches.is_triggered(report.block, state) {
+                triggered.push((report.block, state));
+            }
+        }
+        (triggered.chunks(TRIGGERED_CHUNK_LENGTH))
+            .for_each(|it| self.watches.handle_reports(context, it));
     }
 
     /// Handles the change to `configuration`. It retires no held block, so it can alter only an obstacle,
@@ -179,24 +186,26 @@ impl Watcher {
         }
     }
 
-    /// Notifies the sensor of each of `blocks` whose `Clear` is too old for `input`.
-    fn refresh_sensors(
-        &mut self,
-        context: &Context<'_>,
-        input: &Input,
-        blocks: impl Iterator<Item = BlockId> + Clone,
-    ) {
-        if self.watches.has_backlog {
-            return;
+    /// Notifies the sensor of each of `blocks` whose `Clear` is too old for `input`, at the end of the batch.
+    fn refresh_sensors(&mut self, input: InputRef<'_>, blocks: impl Iterator<Item = BlockId>) {
+        if !self.watches.has_backlog {
+            let min_height = input.header.reference_height;
+            (self.unchecked_sensors).extend(blocks.map(|block| (block, min_height)));
         }
-        (blocks.clone()).for_each(|block| context.table.prefetch_record(DeviceId(block.0)));
-        for block in blocks {
+    }
+
+    /// Ends a batch. The sessions of all its sensors are read together, so that the cache misses overlap.
+    pub(crate) fn refresh_stale_sensors(&mut self, context: &Context<'_>) {
+        let sensors = self.unchecked_sensors.iter();
+        for &(block, min_height) in (context.table).iter_prefetched(sensors, |it| DeviceId(it.0.0))
+        {
             if let Some((SensorState::Clear, reference_height)) = context.find_last_report(block)
-                && reference_height < input.header.reference_height
+                && reference_height < min_height
             {
                 self.outdated_sensors.push((block, Priority::Refresh));
             }
         }
+        self.unchecked_sensors.clear();
     }
 
     /// Returns the devices that have been outdated since the last call. They may repeat.

@@ -1,24 +1,23 @@
 //! Derives a train's watch, and the sensors that it needs, from a request and its reply.
 
-use super::watches::{StateSet, Subject};
+use super::watches::{NO_FINGERPRINT, StateSet, Subject};
 use super::{Context, Priority, Watcher};
 use arrayvec::ArrayVec;
 use foldhash::fast::FixedState;
 use std::hash::BuildHasher;
-use std::num::NonZeroU32;
 use vumara_authority::{
-    AuthorityEnd, BlockId, Detection, MAX_PATH_LENGTH, Obstacle, Outcome, Request, SegmentId,
-    TICKET_LIFETIME_MS, TrainId, TrainReply,
+    AuthorityEnd, BlockId, Detection, HeldBlock, MAX_PATH_LENGTH, Obstacle, Outcome, Request,
+    SegmentId, TICKET_LIFETIME_MS, TrainId, TrainReply,
 };
-use vumara_protocol::Input;
-use vumara_protocol::prefetch::{prefetch_item, prefetch_value};
+use vumara_protocol::InputRef;
+use vumara_protocol::prefetch::prefetch_value;
 
 type BlockList = ArrayVec<BlockId, MAX_PATH_LENGTH>;
 
 /// A request whose reply has passed the monitor.
 pub(crate) struct ExecutedRequest<'a> {
     pub(crate) train: TrainId,
-    pub(crate) input: &'a Input,
+    pub(crate) input: InputRef<'a>,
     pub(crate) request: &'a Request,
     pub(crate) reply: &'a TrainReply,
     /// The encoding of `reply`.
@@ -26,36 +25,59 @@ pub(crate) struct ExecutedRequest<'a> {
 }
 
 impl Watcher {
+    /// Follows the same `level` of [`vumara_authority::SafetyMonitor::prefetch_request`].
     #[inline]
-    pub(crate) fn prefetch_train(&self, train: TrainId) {
-        prefetch_item(&self.watches.trains, train.0 as usize);
-    }
-
-    /// Prefetches what only the watches of [`Self::prefetch_train`] and the layout point to.
-    pub(crate) fn prefetch_requests(&self, context: &Context<'_>, requests: &[(TrainId, Request)]) {
-        for (train, request) in requests {
-            let watch = &self.watches.trains[train.0 as usize];
-            prefetch_value(watch.subjects.as_slice());
-            prefetch_value(watch.awaited_blocks.as_slice());
-            let path = request.get_path();
-            let ends = [path.first(), path.last()].into_iter().flatten();
-            (ends.filter_map(|&segment| context.find_block(segment)))
-                .for_each(|block| self.watches.prefetch_block(block));
+    pub(crate) fn prefetch_request(
+        &self,
+        context: &Context<'_>,
+        level: usize,
+        train: TrainId,
+        reply: &TrainReply,
+    ) {
+        let find_block = |held: Option<&HeldBlock>| context.find_block(held?.segment);
+        match level {
+            0 => self.watches.prefetch_watch(train),
+            1 => {
+                let watch = &self.watches.trains[train.0 as usize];
+                prefetch_value(watch.subjects.as_slice());
+                prefetch_value(watch.awaited_blocks.as_slice());
+                let obstructed = reply.outcome.get_obstruction().map(|it| it.0);
+                let ends = [reply.authority.first(), reply.authority.last()].map(find_block);
+                for block in [ends[0], ends[1], obstructed].into_iter().flatten() {
+                    self.watches.prefetch_watchers(block);
+                }
+            }
+            // A release outdates the follower.
+            3 => {
+                let rear = context.monitor.get_path(train).first();
+                if rear != reply.authority.first().map(|held| &held.segment)
+                    && let Some(block) = rear.and_then(|&it| context.find_block(it))
+                {
+                    context.monitor.prefetch_block(block);
+                    self.watches.prefetch_first_watch(block);
+                }
+            }
+            _ => {}
         }
     }
 
     /// Call [`Self::record_path`] before the rules.
     #[inline]
     pub(crate) fn handle_request(&mut self, context: &Context<'_>, executed: &ExecutedRequest<'_>) {
-        let hash = FixedState::default().hash_one((executed.input.payload(), executed.decision));
-        let (fingerprint, index) = (NonZeroU32::new(hash as u32 | 1), executed.train.0 as usize);
+        let hash = FixedState::default().hash_one((executed.input.payload, executed.decision));
+        let [fingerprint @ .., _] = (hash | 1).to_le_bytes();
+        let index = executed.train.0 as usize;
         let watch = &mut self.watches.trains[index];
         if matches!(executed.reply.outcome, Outcome::Accepted(_)) {
             watch.renewed_at_ms = context.time_ms;
         }
         if watch.fingerprint != fingerprint {
             let is_repeatable = self.handle_changed_request(context, executed);
-            self.watches.trains[index].fingerprint = fingerprint.filter(|_| is_repeatable);
+            self.watches.trains[index].fingerprint = if is_repeatable {
+                fingerprint
+            } else {
+                NO_FINGERPRINT
+            };
         }
     }
 
@@ -81,7 +103,7 @@ impl Watcher {
         let unknown_blocks = (reply.authority.iter())
             .filter(|held| held.detection == Detection::Unknown)
             .map(|held| context.layout.segment_block(held.segment));
-        self.refresh_sensors(context, input, unknown_blocks.clone());
+        self.refresh_sensors(input, unknown_blocks.clone());
         if let Outcome::Accepted(end) = reply.outcome {
             self.handle_path(context, executed, end);
         }
@@ -128,7 +150,7 @@ impl Watcher {
             obstruction.and_then(|it| blocks.iter().position(|&block| block == it.0));
         if let (Some((_, Obstacle::Unknown)), Some(index)) = (obstruction, obstacle_index) {
             // The reply names only the first such block, and each would cost three rounds.
-            self.refresh_sensors(context, executed.input, blocks[index..].iter().copied());
+            self.refresh_sensors(executed.input, blocks[index..].iter().copied());
         }
         let claim_marks = match executed.request {
             Request::Wait { .. } => 0,
@@ -139,7 +161,8 @@ impl Watcher {
         blocks.truncate(mark_index.map_or(0, |index| index + 1));
         let awaited_blocks = &mut self.watches.trains[executed.train.0 as usize].awaited_blocks;
         if awaited_blocks[..] != blocks[..] {
-            blocks[..].clone_into(awaited_blocks);
+            awaited_blocks.clear();
+            awaited_blocks.extend_from_slice(&blocks);
             (self.watches).outdate_subject(Subject::Claimant(executed.train), Priority::Urgent);
         }
     }

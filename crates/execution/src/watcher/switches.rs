@@ -7,7 +7,7 @@ use vumara_authority::{
     BlockId, Configuration, Controllers, Detection, HeldBlock, Report, SensorState, SwitchReply,
     TrainId,
 };
-use vumara_protocol::{DeviceClass, Input};
+use vumara_protocol::{DeviceClass, InputRef};
 
 /// What a block's holder knows, or has been notified of, about the proof of its segment.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -86,7 +86,7 @@ impl Watcher {
     pub(super) fn handle_held_switches(
         &mut self,
         context: &Context<'_>,
-        input: &Input,
+        input: InputRef<'_>,
         authority: &[HeldBlock],
     ) -> bool {
         let mut is_repeatable = true;
@@ -118,7 +118,7 @@ impl Watcher {
     pub(crate) fn handle_switch_report(
         &mut self,
         context: &Context<'_>,
-        input: &Input,
+        input: InputRef<'_>,
         block: BlockId,
         observation_height: u64,
         reply: &SwitchReply,
@@ -142,7 +142,7 @@ impl Watcher {
         }
         if *reply == SwitchReply::Deferred {
             self.switches.deferred_blocks.insert(block);
-            self.refresh_sensors(context, input, std::iter::once(block));
+            self.refresh_sensors(input, std::iter::once(block));
         } else {
             self.switches.deferred_blocks.remove(&block);
         }

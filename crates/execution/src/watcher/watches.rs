@@ -2,15 +2,19 @@
 
 use super::index::WatcherIndex;
 use super::{Context, Priority};
-use std::num::NonZeroU32;
+use smallvec::SmallVec;
 use std::ops::RangeInclusive;
 use vumara_authority::{
     BlockId, Configuration, Detection, RestrictionId, SegmentId, SensorState, TrainId,
 };
-use vumara_protocol::prefetch::prefetch_item;
+use vumara_protocol::prefetch::{iter_prefetched, prefetch_item, prefetch_value};
 
 /// Set in a block's triggers if it may have watchers.
 const WATCHED_FLAG: u8 = 1 << (2 * StateSet::BIT_COUNT);
+
+/// 55 bits of a hash, and a set bit. A collision would lose the notifications of one request.
+pub(super) type Fingerprint = [u8; 7];
+pub(super) const NO_FINGERPRINT: Fingerprint = [0; _];
 
 /// A set of sensor states.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -75,17 +79,33 @@ pub(crate) struct Occupation {
 #[repr(align(64))]
 pub(super) struct Watch {
     /// A hash of the newest request and reply, if an equal pair would need no work.
-    pub(super) fingerprint: Option<NonZeroU32>,
+    pub(super) fingerprint: Fingerprint,
     /// The logical time of the newest accepted request.
     pub(super) renewed_at_ms: u64,
     /// The blocks of the train's ticket.
-    pub(super) awaited_blocks: Vec<BlockId>,
+    pub(super) awaited_blocks: SmallVec<[BlockId; 4]>,
     status: Status,
     /// Ascending.
-    pub(super) subjects: Vec<Subject>,
+    pub(super) subjects: SmallVec<[Subject; 1]>,
 }
 
 const _: () = assert!(size_of::<Watch>() == 64);
+
+impl Watch {
+    /// Returns whether the train has become pending, or its priority has risen. A notified train is
+    /// not notified again before its next request, except by a command.
+    fn outdate_reply(&mut self, priority: Priority) -> bool {
+        let is_new = match self.status {
+            Status::Current | Status::Occupied => true,
+            Status::Pending(pending_priority) => priority > pending_priority,
+            Status::Notified => priority == Priority::Command,
+        };
+        if is_new {
+            (self.status, self.fingerprint) = (Status::Pending(priority), NO_FINGERPRINT);
+        }
+        is_new
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Watches {
@@ -110,6 +130,7 @@ impl Watches {
         let block_count = configuration.layout.block_count() as usize;
         self.triggers.resize(block_count, 0);
         (self.trains).resize_with(configuration.train_count as usize, Watch::default);
+        self.watchers.grow_to(block_count, self.trains.len());
     }
 
     #[inline]
@@ -117,17 +138,60 @@ impl Watches {
         prefetch_item(&self.triggers, block.index());
     }
 
+    /// Prefetches what a change of `block` reads before the watch of its watcher.
     #[inline]
-    pub(super) fn handle_report(
+    pub(super) fn prefetch_watchers(&self, block: BlockId) {
+        self.prefetch_block(block);
+        self.watchers.prefetch_block(block);
+    }
+
+    /// Follows [`Self::prefetch_watchers`].
+    #[inline]
+    pub(super) fn prefetch_first_watch(&self, block: BlockId) {
+        (self.watchers.find_first_watcher(block)).inspect(|&train| self.prefetch_watch(train));
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_watch(&self, train: TrainId) {
+        prefetch_item(&self.trains, train.0 as usize);
+    }
+
+    /// Returns whether a report of `state` has an effect. No report of another block changes that.
+    #[inline]
+    pub(super) fn is_triggered(&self, block: BlockId, state: SensorState) -> bool {
+        let state_bit = 1 << state as u8;
+        self.triggers[block.index()] & (state_bit | state_bit << StateSet::BIT_COUNT) != 0
+    }
+
+    /// Handles `reports`, which are triggered. Each loop before the last prefetches one level of pointers.
+    pub(super) fn handle_reports(
         &mut self,
         context: &Context<'_>,
-        block: BlockId,
-        state: SensorState,
+        reports: &[(BlockId, SensorState)],
     ) {
-        let (triggers, state_bit) = (self.triggers[block.index()], 1 << state as u8);
-        if triggers & (state_bit | state_bit << StateSet::BIT_COUNT) == 0 {
-            return;
+        let blocks = reports.iter().map(|report| report.0);
+        let holders = blocks
+            .clone()
+            .filter_map(|it| context.monitor.find_holder(it));
+        for block in blocks.clone() {
+            context.monitor.prefetch_block(block);
+            context.layout.prefetch_block_segments(block);
+            self.watchers.prefetch_block(block);
         }
+        blocks.for_each(|block| self.prefetch_first_watch(block));
+        for holder in holders.clone() {
+            self.prefetch_watch(holder);
+            context.monitor.prefetch_train(holder);
+        }
+        for holder in holders {
+            prefetch_value(self.trains[holder.0 as usize].subjects.as_slice());
+            prefetch_value(context.monitor.get_path(holder));
+        }
+        (reports.iter()).for_each(|&(block, state)| self.handle_report(context, block, state));
+    }
+
+    fn handle_report(&mut self, context: &Context<'_>, block: BlockId, state: SensorState) {
+        let triggers = self.triggers[block.index()];
         let holder_states = StateSet(triggers & StateSet::ALL.0);
         if let Some(priority) = self.rank_report(holder_states, state)
             && let Some(holder) = context.monitor.find_holder(block)
@@ -152,13 +216,14 @@ impl Watches {
         // An occupation can also end a yield order, and lowers the speed limit under a permit.
         let has_other_effect =
             watch.subjects.contains(&Subject::Command) || context.monitor.has_permit(train);
-        let is_in_block = |it: &&SegmentId| context.layout.segment_block(**it) == block;
+        let segments = context.layout.block_segments(block);
+        let is_in_block = |it: &&SegmentId| segments.clone().any(|segment| segment == **it);
         match context.monitor.get_path(train).iter().find(is_in_block) {
             Some(&segment)
                 if !has_other_effect
                     && matches!(watch.status, Status::Current | Status::Occupied) =>
             {
-                (watch.status, watch.fingerprint) = (Status::Occupied, None);
+                (watch.status, watch.fingerprint) = (Status::Occupied, NO_FINGERPRINT);
                 self.watch_held_block(block, Detection::Occupied);
                 self.occupations.push(Occupation {
                     train,
@@ -172,12 +237,17 @@ impl Watches {
 
     /// Returns the occupations since the last call that neither a reply nor a notification covers.
     pub(crate) fn take_occupations(&mut self) -> Vec<Occupation> {
-        let mut occupations = std::mem::take(&mut self.occupations);
-        occupations.retain(|it| {
+        let prefetch = |it: &Occupation| {
+            self.prefetch_block(it.block);
+            self.prefetch_watch(it.train);
+        };
+        let occupations = iter_prefetched(self.occupations.iter(), prefetch).filter(|it| {
             let holder_states = StateSet(self.triggers[it.block.index()] & StateSet::ALL.0);
             self.trains[it.train.0 as usize].status == Status::Occupied
                 && holder_states == StateSet::exclude_detection(Detection::Occupied)
         });
+        let occupations = Vec::from_iter(occupations.copied());
+        self.occupations.clear();
         for occupation in &occupations {
             self.trains[occupation.train.0 as usize].status = Status::Current;
         }
@@ -193,18 +263,8 @@ impl Watches {
         (states.0 >> state as u8 & 1 != 0).then_some(Priority::Urgent)
     }
 
-    /// A notified train is not notified again before its next request, except by a command.
     pub(crate) fn outdate_train(&mut self, train: TrainId, priority: Priority) {
-        let Some(watch) = self.trains.get_mut(train.0 as usize) else {
-            return;
-        };
-        let is_new = match watch.status {
-            Status::Current | Status::Occupied => true,
-            Status::Pending(pending_priority) => priority > pending_priority,
-            Status::Notified => priority == Priority::Command,
-        };
-        if is_new {
-            (watch.status, watch.fingerprint) = (Status::Pending(priority), None);
+        if (self.trains.get_mut(train.0 as usize)).is_some_and(|it| it.outdate_reply(priority)) {
             self.outdated_trains.push((train, priority));
         }
     }
@@ -214,9 +274,12 @@ impl Watches {
         subjects: RangeInclusive<Subject>,
         priority: Priority,
     ) {
-        for train in self.watchers.list_watchers(subjects) {
-            self.outdate_train(train, priority);
-        }
+        let (watches, outdated_trains) = (&mut self.trains, &mut self.outdated_trains);
+        (self.watchers).visit_watchers(subjects, |train| {
+            if watches[train.0 as usize].outdate_reply(priority) {
+                outdated_trains.push((train, priority));
+            }
+        });
     }
 
     pub(super) fn outdate_subject(&mut self, subject: Subject, priority: Priority) {
@@ -268,7 +331,10 @@ impl Watches {
     /// Gives `train` the subjects that were added since the last call, and ends its notification.
     pub(super) fn replace_subjects(&mut self, train: TrainId) {
         let (watch, subjects) = (&mut self.trains[train.0 as usize], &mut self.new_subjects);
-        (watch.status, watch.fingerprint) = (Status::Current, None);
+        (watch.status, watch.fingerprint) = (Status::Current, NO_FINGERPRINT);
+        if watch.subjects[..] == subjects[..] {
+            return subjects.clear();
+        }
         subjects.sort_unstable();
         subjects.dedup();
         for &subject in (watch.subjects.iter()).filter(|it| subjects.binary_search(it).is_err()) {
@@ -278,6 +344,6 @@ impl Watches {
             self.watchers.insert_watcher(subject, train);
         }
         watch.subjects.clear();
-        watch.subjects.append(subjects);
+        watch.subjects.extend(subjects.drain(..));
     }
 }

@@ -282,7 +282,7 @@ fn observer_sees_every_answer_and_requests_rotate_with_the_height() {
         let acknowledged: Vec<_> = (executed.iter_acknowledgements())
             .map(|(input, acknowledgement)| (input, acknowledgement.height))
             .collect();
-        assert_eq!(acknowledged, [(&report, height.into())]);
+        assert_eq!(acknowledged, [((&report).into(), height.into())]);
     }
 }
 

@@ -87,15 +87,18 @@ impl Authority for State {
         self.proposals.delete_by_dispatcher(dispatcher);
     }
 
-    fn prefetch_requests(&self, requests: &[(TrainId, Request)]) {
-        for &(train, _) in requests {
+    fn prefetch_request(&self, level: usize, train: TrainId, request: &Request) {
+        if level == 0 {
             prefetch_value(self.trains.get_record(train));
             self.tickets.prefetch_ticket(train);
+            self.configuration.prefetch_layout(request.get_path());
+        } else if level == 2 {
+            self.configuration
+                .prefetch_blocks(request.get_path(), |block| {
+                    self.trains.prefetch_block(block);
+                    self.sensors.prefetch_block(block);
+                });
         }
-        self.configuration.prefetch_paths(requests, |block| {
-            self.trains.prefetch_block(block);
-            self.sensors.prefetch_block(block);
-        });
     }
 
     fn apply_request(

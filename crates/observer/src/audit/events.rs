@@ -14,7 +14,7 @@ use vumara_change::{ClusterCommand, ClusterReply, StoredClusterCommand, is_clust
 use vumara_config::ClusterConfig;
 use vumara_layout::{Succession, list_successors};
 use vumara_protocol::{
-    Answer, BatchId, DeviceClass, DeviceRoster, Digest, Input, InputKind, REPORT_STATE_MASK,
+    Answer, BatchId, DeviceClass, DeviceRoster, Digest, InputKind, InputRef, REPORT_STATE_MASK,
     is_continuation_nonce,
 };
 
@@ -225,7 +225,7 @@ impl<'a> EventDecoder<'a> {
         Ok(events)
     }
 
-    fn decode_report(&self, batch: BatchId, input: &Input) -> Option<Event> {
+    fn decode_report(&self, batch: BatchId, input: InputRef<'_>) -> Option<Event> {
         let (block, state, was_occupied) = decode_report_state(self.roster, input)?;
         let is_selected =
             (self.filter.block).map_or(self.filter.has_all_reports, |selected| selected == block);
@@ -245,7 +245,7 @@ impl<'a> EventDecoder<'a> {
         &mut self,
         batch: BatchId,
         block: BlockId,
-        input: &Input,
+        input: InputRef<'_>,
         answer: &Answer,
     ) -> Result<Option<Event>> {
         if input.header.kind != InputKind::Request || answer.decision.is_empty() {
@@ -254,7 +254,7 @@ impl<'a> EventDecoder<'a> {
         let ControllerPayload {
             observation_height,
             report,
-        } = ControllerPayload::decode(input.payload())?;
+        } = ControllerPayload::decode(input.payload)?;
         let reply = SwitchReply::decode(&answer.decision)?;
         let switch_changes = (self.switches).record_report(&self.layout, block, &report, &reply);
         let is_selected = match self.filter.block {
@@ -350,7 +350,7 @@ impl<'a> EventDecoder<'a> {
     fn decode_answer(
         &mut self,
         batch: BatchId,
-        input: &Input,
+        input: InputRef<'_>,
         answer: &Answer,
     ) -> Result<Option<Event>> {
         let (mut subjects, mut switch_changes) = (Subjects::default(), Vec::new());
@@ -381,7 +381,7 @@ impl<'a> EventDecoder<'a> {
                         reply,
                     }
                 } else {
-                    let request = Request::decode(input.payload())?;
+                    let request = Request::decode(input.payload)?;
                     let segments = (request.get_path())
                         .iter()
                         .filter(|&&segment| self.layout.contains_segment(segment));
@@ -403,18 +403,18 @@ impl<'a> EventDecoder<'a> {
             Some(DeviceClass::Dispatcher(index)) if is_cluster_payload(&answer.decision) => {
                 EventDetail::ClusterCommand {
                     dispatcher: DispatcherId(index),
-                    command: match Encoding::decode(input.payload()) {
+                    command: match Encoding::decode(input.payload) {
                         Ok(stored) => LoggedClusterCommand::Stored(stored),
-                        Err(_) => LoggedClusterCommand::Current(Encoding::decode(input.payload())?),
+                        Err(_) => LoggedClusterCommand::Current(Encoding::decode(input.payload)?),
                     },
-                    release: ClusterCommand::decode(input.payload())
+                    release: ClusterCommand::decode(input.payload)
                         .ok()
                         .and_then(|it| it.find_release()),
                     reply: ClusterReply::decode(&answer.decision)?.into(),
                 }
             }
             Some(DeviceClass::Dispatcher(index)) if input.header.kind == InputKind::Command => {
-                let command = Command::decode(input.payload())?;
+                let command = Command::decode(input.payload)?;
                 let reply = CommandReply::decode(&answer.decision)?;
                 subjects.add_command(&command, &self.restrictions);
                 let (effective_command, _) = command.split_serial();
@@ -516,7 +516,7 @@ impl<'a> EventDecoder<'a> {
 /// Returns the block and state of a report, and whether it also states an earlier `Occupied`.
 pub(super) fn decode_report_state(
     roster: DeviceRoster,
-    input: &Input,
+    input: InputRef<'_>,
 ) -> Option<(BlockId, SensorState, bool)> {
     use SensorState::{Clear, Disturbed, Occupied};
     let (Some(DeviceClass::Sensor(index)), InputKind::Report) = (

@@ -16,7 +16,7 @@ impl RefusedSegments {
             if let Some(DeviceClass::Train(_)) = roster.classify_device(answer.device)
                 && let Ok(reply) = TrainReply::decode(&answer.decision)
                 && let Outcome::Refused(RequestRefusal::UnknownSegment { index }) = reply.outcome
-                && let Ok(request) = Request::decode(input.payload())
+                && let Ok(request) = Request::decode(input.payload)
                 && let Some(&segment) = request.get_path().get(usize::from(index))
             {
                 self.0.insert(answer.device, segment);
