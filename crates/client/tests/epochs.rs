@@ -582,7 +582,6 @@ fn is_recovered_block_released(old_segments: &[u32]) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the restarted train keeps its block in the recovered epoch")]
 fn train_that_restarts_in_a_cut_off_epoch_releases_its_block_in_the_recovered_one() {
     assert!(is_recovered_block_released(&[0]));
     assert!(

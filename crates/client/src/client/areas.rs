@@ -1,6 +1,6 @@
 //! What a [`crate::NetworkClient`] needs of each area's client.
 
-use vumara_authority::{Encoding, HeldBlock, Request, SegmentId};
+use vumara_authority::{Encoding, Request, SegmentId};
 use vumara_crossing::AreaPermission;
 use vumara_protocol::DeviceId;
 
@@ -32,9 +32,6 @@ impl Client {
         request: &Request,
     ) -> Ticket {
         self.height_probed_us = now;
-        if self.cluster.recovery_keys.is_some() {
-            self.outbox.connections.start_epoch_checks(now);
-        }
         let train = &mut self.trains[train.0 as usize];
         train.is_in_network = true;
         train.send_request(now, request, request.encode(), &mut self.outbox)
@@ -52,16 +49,11 @@ impl Client {
         (self.trains[train.0 as usize].permission).find_block_permission(now, segment, is_ahead)
     }
 
-    /// Returns the last known state of each block that `train` holds.
-    pub(crate) fn get_known_blocks(&self, train: TrainHandle) -> &[HeldBlock] {
-        &self.trains[train.0 as usize].permission.known_blocks
-    }
-
-    /// Adopts what an earlier process of `train` last knew, unless the cluster has answered.
-    pub(crate) fn restore_blocks(&mut self, train: TrainHandle, blocks: Vec<HeldBlock>) {
-        let permission = &mut self.trains[train.0 as usize].permission;
-        if permission.reply.is_none() {
-            permission.known_blocks = blocks;
+    /// Makes the client look for a later epoch while all its groups are suspended. A train can hold
+    /// blocks there even if this epoch shows none, and it sends no request here.
+    pub(crate) fn start_epoch_checks(&mut self, now: Micros) {
+        if self.cluster.recovery_keys.is_some() {
+            self.outbox.connections.start_epoch_checks(now);
         }
     }
 
