@@ -37,3 +37,16 @@ def test_lapse_gives_0_and_wrong_arguments_are_refused(train, clock):  # noqa: F
         train.get_permitted_distance_m(dataclasses.replace(TOPOLOGY, digest=bytes(32)), [0], 0)
     clock.now_ms += CLUSTER.permission_lifetime_ms
     assert train.get_permitted_distance_m(TOPOLOGY, [0], 30) == 0
+
+
+def test_any_layout_of_the_cluster_gives_the_distance_over_its_blocks(train):  # noqa: F811
+    certify_input(train, encode_reply(ACCEPTED))
+    digests = frozenset([bytes(32)])
+    changed = dataclasses.replace(
+        CLUSTER, layout_digest=bytes([1] * 32), earlier_layout_digests=digests
+    )
+    train.follow_cluster(changed)
+    newer = dataclasses.replace(TOPOLOGY, digest=changed.layout_digest)
+    assert train.get_permitted_distance_m(newer, [0], 30) == 1_470
+    older = Topology(bytes(32), (0,) * 4, (0, 1), {}, (100, 200))
+    assert [train.get_permitted_distance_m(older, [it], 30) for it in (0, 4)] == [270, 0]

@@ -3,6 +3,7 @@
 import dataclasses
 import ipaddress
 import os
+from itertools import zip_longest
 from pathlib import Path
 from typing import Annotated, TypeAlias
 
@@ -144,10 +145,25 @@ def follow_link(cluster: Cluster, encoding: bytes) -> Cluster:
         report_max_age_ms=link.report_max_age_ms,
         permission_lifetime_ms=link.permission_lifetime_ms,
         layout_digest=link.layout_digest.to_bytes(32, "little"),
+        earlier_layout_digests=cluster.earlier_layout_digests | {cluster.layout_digest},
         replicas=tuple(replicas),
         replaced_keys=replaced_keys,
         moved_replicas=moved_replicas,
     )
+
+
+def read_changes(file: Path) -> tuple[int, list[tuple[bytes, bytes]]]:
+    """Return the version of `changes.bin`, and each change's link and layout's difference."""
+    data = file.read_bytes() if file.exists() else CHANGES_PREAMBLE
+    if not data.startswith((CHANGES_PREAMBLE, RELEASED_CHANGES_PREAMBLE)):
+        raise EncodingError("expected a file of changes in format version 1 or 2")
+    offset, strings = len(CHANGES_PREAMBLE) + 4, []
+    while offset < len(data):
+        start = offset + 4
+        offset = start + int.from_bytes(data[offset:start], "little")
+        strings.append(data[start:offset])
+    version = 2 if data.startswith(CHANGES_PREAMBLE) else 1
+    return version, list(zip_longest(strings[::2], strings[1::2], fillvalue=b""))
 
 
 def load_cluster(path: str | os.PathLike[str]) -> Cluster:
@@ -158,16 +174,7 @@ def load_cluster(path: str | os.PathLike[str]) -> Cluster:
     cluster = try_load_stored_statements(load_initial_cluster(path))
     file = Path(path, "changes.bin") if Path(path).is_dir() else Path(path).with_name("changes.bin")
     try:
-        data = file.read_bytes() if file.exists() else CHANGES_PREAMBLE
-        if not data.startswith((CHANGES_PREAMBLE, RELEASED_CHANGES_PREAMBLE)):
-            raise EncodingError("expected a file of changes in format version 1 or 2")
-        offset, strings = len(CHANGES_PREAMBLE) + 4, []
-        while offset < len(data):
-            start = offset + 4
-            offset = start + int.from_bytes(data[offset:start], "little")
-            strings.append(data[start:offset])
-        # Links alternate with the layouts' differences.
-        for encoding in strings[::2]:
+        for encoding, _ in read_changes(file)[1]:
             if _needs_later_epoch(cluster, encoding):
                 break
             cluster = follow_link(cluster, _find_inherited_form(cluster, encoding))

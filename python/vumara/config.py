@@ -108,6 +108,8 @@ class Cluster:
     """The signed statements that lead here from the cluster file."""
     previous: "Cluster | None" = field(default=None, repr=False, compare=False)
     """The last configuration of the epoch that a running client has left for this one."""
+    earlier_layout_digests: frozenset[bytes] = field(default=frozenset(), repr=False, compare=False)
+    """Those of the configurations before this one."""
 
     def get_counts(self) -> tuple[int, int, int]:
         """Return the numbers of sensors, trains and dispatchers."""

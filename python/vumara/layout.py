@@ -55,42 +55,57 @@ def compute_distance_m(
 ) -> float:
     """Return the distance from a train's front to the end of its permitted `segments`, or 0.
 
-    Each has its topology, and states whether the train stands on it.
+    Each has its topology, and states whether the train stands on it. They count up to the
+    first one that its topology lacks.
     """
     if not front_offset_m >= 0:
         raise ValueError(f"front_offset_m={front_offset_m} must be at least 0")
     front = max((i for i, (_, _, is_occupied) in enumerate(segments) if is_occupied), default=None)
     if front is None:
         return 0
-    lengths_m = [topology.get_safe_length_m(segment) for topology, segment, _ in segments[front:]]
+    known_segments = itertools.takewhile(lambda it: it[1] < len(it[0].entries), segments[front:])
+    lengths_m = [topology.get_safe_length_m(segment) for topology, segment, _ in known_segments]
+    if not lengths_m:
+        return 0
     # An offset between the safe length and the block's length is still within the block.
     topology, segment, _ = segments[front]
     overrun_m = max(front_offset_m - topology.get_length_m(segment), 0)
     return max(max(lengths_m[0] - front_offset_m, -overrun_m) + sum(lengths_m[1:]), 0)
 
 
-class _Reader:
-    def __init__(self, data: bytes) -> None:
-        self._data, self._offset = data, len(LAYOUT_MAGIC)
+class LayoutReader:
+    """Reads the Borsh values of a layout from `offset` on. Raises `ValueError` beyond the end."""
+
+    def __init__(self, data: bytes, offset: int = len(LAYOUT_MAGIC)) -> None:
+        self._data, self._offset = data, offset
 
     def read_bytes(self, size: int) -> bytes:
+        """Read `size` bytes."""
         start, self._offset = self._offset, self._offset + size
         if self._offset > len(self._data):
             raise ValueError(f"the layout is truncated at offset={start}")
         return self._data[start : self._offset]
 
     def read_count(self) -> int:
+        """Read a `u32`."""
         return int.from_bytes(self.read_bytes(4), "little")
 
     def read_list(self, item_size: int) -> bytes:
+        """Read a list of items of `item_size` bytes, and return them without their count."""
         return self.read_bytes(item_size * self.read_count())
+
+    def read_details(self) -> bytes:
+        """Read one block's details, and return their encoding."""
+        start = self._offset
+        _parse_curves(self)
+        return self._data[start : self._offset]
 
 
 def load_topology(path: str | os.PathLike[str]) -> Topology:
     """Read the binary layout file `path`, as in docs/layouts.md."""
     contents = read_layout_file(path)
     try:
-        return _parse_topology(_Reader(contents[:-32]), contents[-32:])
+        return parse_topology(contents)
     except ValueError as error:
         raise ConfigError(f"layout={path}: {error}") from None
 
@@ -125,7 +140,9 @@ def _unpack_numbers(data: bytes | bytearray) -> tuple[int, ...]:
     return struct.unpack(f"<{len(data) // 4}I", data)
 
 
-def _parse_topology(reader: _Reader, digest: bytes) -> Topology:
+def parse_topology(contents: bytes) -> Topology:
+    """Parse the binary form of a layout, whose digest is verified. Raises `ValueError`."""
+    reader, digest = LayoutReader(contents[:-32]), contents[-32:]
     version = reader.read_count()
     if version > BORDER_VERSION:
         raise ValueError(f"version={version} must be at most {BORDER_VERSION}")
@@ -153,7 +170,7 @@ def _parse_topology(reader: _Reader, digest: bytes) -> Topology:
     )
 
 
-def _parse_marks(reader: _Reader, version: int, drawing: _Drawing) -> dict[int, Border]:
+def _parse_marks(reader: LayoutReader, version: int, drawing: _Drawing) -> dict[int, Border]:
     """Complete `drawing`, and return the borders."""
     for _ in range(reader.read_count()):  # Routes
         reader.read_list(1)
@@ -173,7 +190,7 @@ def _parse_marks(reader: _Reader, version: int, drawing: _Drawing) -> dict[int, 
     }
 
 
-def _parse_curves(reader: _Reader) -> list[bytes]:
+def _parse_curves(reader: LayoutReader) -> list[bytes]:
     """Read one block's details, and return the curve of each link, if it has details of links."""
     for _ in range(reader.read_count()):  # Switches
         reader.read_list(1)

@@ -20,7 +20,8 @@ from .config import (
     read_text,
 )
 from .errors import EncodingError
-from .layout import Border, Topology, load_topology
+from .layout import Border, Topology
+from .layout_changes import load_current_topology
 
 MAX_AREA_COUNT = 256
 
@@ -89,8 +90,7 @@ def load_network(path: str | os.PathLike[str]) -> Network:
                     f"cluster_id={entry['cluster_id']} of area {entry['name']!r} differs from"
                     f" {cluster.cluster_id.hex()} in its cluster file"
                 )
-            assert cluster.layout_file is not None
-            areas.append(Area(entry["name"], cluster, load_topology(cluster.layout_file)))
+            areas.append(Area(entry["name"], cluster, load_current_topology(cluster)))
         names, ids = {area.name for area in areas}, {area.cluster.cluster_id for area in areas}
         if min(len(names), len(ids)) < len(areas):
             raise ValueError("two areas have the same name or cluster_id")

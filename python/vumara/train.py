@@ -197,13 +197,15 @@ class Train(BaseTrain):
     ) -> float:
         """Return the distance from the train's front to the end of `get_permitted_path`, or 0.
 
-        `topology` is the train's layout, from `load_topology`. The front is `front_offset_m` past
-        the entry of the foremost occupied block.
+        `topology` is any layout that the cluster has had, from `load_topology`. Blocks count up to
+        the first that it lacks. The front is `front_offset_m` past the entry of the foremost
+        occupied block.
         """
-        if not topology.digest.startswith(self._layout_tag):
+        digests = self.cluster.earlier_layout_digests | {self.cluster.layout_digest}
+        if topology.digest not in digests and not topology.digest.startswith(self._layout_tag):
             raise ConfigError(
                 f"topology has digest={topology.digest.hex()}, but the train's layout begins with"
-                f" {self._layout_tag.hex()}"
+                f" {self._layout_tag.hex()}, and no verified change leads to that digest"
             )
         links = {segment // 2 for segment in occupied_segments}
         blocks = [
