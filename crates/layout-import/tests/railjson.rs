@@ -551,11 +551,13 @@ fn links_name_the_positions_of_their_switches() {
             "dA1-dB1=A1_B1 dA1-dB2=A1_B2 dA2-dB1=A2_B1 dA2-dB2=A2_B2",
         ),
         ("bridge", &["A", "B"], "dA-dB=lowered"),
+        ("derailer", &["A", "B"], "dA-dB=A_B"),
         ("one_group", &["A", "B", "C"], "dA-dB=A_B dA-dC=A_C"),
     ] {
         let mut document = create_star(switch_type, ports);
         document["extended_switch_types"] = json!([
             {"id": "bridge", "groups": {"lifted": [], "lowered": [connect("B")]}},
+            {"id": "derailer", "groups": {"on": [], "off": [connect("B"), {"src": "B", "dst": "A"}]}},
             {"id": "one_group", "groups": {"all": [connect("B"), connect("C")]}},
         ]);
         let import = import_document(&document).unwrap();

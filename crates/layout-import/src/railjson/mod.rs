@@ -20,7 +20,7 @@
 //! - **Any other that discards over 50 m, a detector or an operational point:** A warning
 //! - **A port that its switch type lacks:** Refused
 //! - **A switch whose type has several groups:** A switch with these as positions. If a group has a
-//!   port twice, each connection of the type is a position.
+//!   port twice, each connection and each empty group of the type is a position.
 //! - **A speed section:** Its `speed_limit` applies on all routes. `speed_limit_by_tag` is ignored.
 
 mod speed_sections;

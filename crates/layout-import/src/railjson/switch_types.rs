@@ -69,7 +69,7 @@ fn create_position(pair: PortPair<'_>) -> (String, Vec<PortPair<'_>>) {
 
 impl SwitchType {
     /// Each group is a position. A group that has a port twice does not determine where a train
-    /// goes, so in such a type each connection is a position.
+    /// goes, so in such a type each connection is a position, and so is each empty group.
     fn list_positions(&self) -> Positions<'_> {
         let positions = Positions::from_iter(self.groups.iter().map(|(name, connections)| {
             let pairs = connections.iter().map(|it| (&*it.src, &*it.dst));
@@ -82,10 +82,14 @@ impl SwitchType {
         if positions.iter().all(|(_, pairs)| has_distinct_ports(pairs)) {
             return positions;
         }
+        let (empty_positions, positions): (Positions<'_>, Positions<'_>) = positions
+            .into_iter()
+            .partition(|(_, pairs)| pairs.is_empty());
         let mut seen_pairs = BTreeSet::new();
         (positions.into_iter().flat_map(|(_, pairs)| pairs))
             .filter(|&(from, to)| seen_pairs.insert((from.min(to), from.max(to))))
             .map(create_position)
+            .chain(empty_positions)
             .collect()
     }
 }
