@@ -44,6 +44,20 @@ def test_shows_a_passage_through_an_occupied_block_with_its_speed(cluster, page)
     expect(page.locator("#alarms")).not_to_contain_text("Tunnel")
 
 
+@with_long_lifetimes
+def test_an_occupancy_of_a_withheld_block_is_an_alarm(cluster, page):
+    states = {0: SensorState.OCCUPIED, 1: SensorState.CLEAR}
+    with cluster.connect_client() as client:
+        (train,), sensors = register_trains(client, [0])
+        request_path(client, train, sensors | {1: client.add_sensor(1)}, [0, 2], states)
+    with cluster.connect_client() as client:
+        train, sensors = client.add_train(0), {block: client.add_sensor(block) for block in states}
+        request_path(client, train, sensors, [0], states)
+        for state in (SensorState.CLEAR, SensorState.CLEAR, SensorState.OCCUPIED):
+            report_states(client, sensors, {1: state})
+        expect(page.locator("#alarms")).to_contain_text("Occupied without a holder")
+
+
 @pytest.mark.parametrize(
     "parameters",
     ["permission_lifetime_ms = 3000\nremoval_wait_ms = 4000\nconfirmation_window_ms = 3600000\n"],

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use vumara_authority::{BlockId, BlockRecord, Fence, SegmentId, Snapshot, TrainId};
+use vumara_authority::{BlockId, BlockRecord, ClaimKind, Fence, SegmentId, Snapshot, TrainId};
 
 use super::{Frame, OccupancyTracker};
 use crate::dashboard::STALE_AGE_MS;
@@ -203,8 +203,11 @@ impl Frame {
                 Some(Alarm::Silent)
             }
             BlockRecord::Disturbed => Some(Alarm::Disturbed),
+            // The train for which a block is withheld has released it.
             BlockRecord::Occupied
-                if self.holders[block.0 as usize].is_none() && !is_just_released() =>
+                if self.holders[block.index()]
+                    .is_none_or(|it| it.claim == Some(ClaimKind::Withheld))
+                    && !is_just_released() =>
             {
                 Some(Alarm::UnexpectedOccupancy)
             }
