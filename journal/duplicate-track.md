@@ -20,5 +20,4 @@ A layout is the only knowledge of the track. A copy that is drawn 4 m from its o
 the copy refuses the real track, and a question about each added block would get the same answer for both. A source in which every position has moved equals one of a railway that is there, so `--origin-from` cannot tell either.
 `a_copy_of_a_block_at_the_distance_of_a_second_track_is_a_duplicate` is an expected failure.
 
-Only `change confirm` makes dispatchers name the restrictions that end on removed track. It rereads the list until nothing is new, but misses one that is imposed during the last pass or the upload, and a program that
-calls `propose_change` makes no check. That can be fixed: the change would have to list them, and replicas compare. It changes the format of changes, and was not done.
+Only `change confirm` makes dispatchers name the restrictions that end on removed track. The replicas [refuse one that it has missed](bugs/bug-change-ends-unseen-restriction.md).

@@ -30,7 +30,7 @@ fn list_payloads((selector, bytes): (u8, &[u8])) -> Vec<Vec<u8>> {
     if selector < FIRST_CHANGE_SELECTOR {
         decode_canonical::<ClusterReply>(bytes);
         return match decode_canonical(bytes) {
-            Some(ClusterCommand::ProposeChange { .. }) => Vec::new(),
+            Some(command) if ClusterCommand::is_proposal(&command) => Vec::new(),
             _ => vec![bytes.to_vec()],
         };
     }

@@ -8,3 +8,9 @@
   With `--neighbour-layout`, the change must also share no track with that area's stored layout, which two changes that moved a border did.
 - **Test:** `confirmation_checks_against_the_current_layouts_of_other_areas` in `crates/cli/tests/crossing/changes.rs`.
 - **Cost:** While an area is down, a layout change elsewhere needs its `--neighbour-layout`.
+
+**A warning left both copies usable.** The console that sees the conflict, or cannot repeat the check, now stops the blocks that its change has added, and exits with 1. Their sensors get keys only afterwards.
+The test is `two_areas_that_confirm_the_same_track_at_once_can_use_only_one_copy`.
+
+That leaves a console which dies between its confirmation and this check: `two_areas_can_use_only_one_copy_if_a_console_dies_after_its_confirmation` is an expected failure. A refusal in advance is possible, and was not built. A console would
+upload all but the last byte, and then read the other areas' proposals. That needs a new query without keys, since a dispatcher is a guest only in neighbours, and areas of 0.4.0 would not answer it.

@@ -219,8 +219,9 @@ def test_fenced_process_stays_fenced_and_a_lost_link_is_forgotten(tmp_path):
         new.wait_for_answers(trains[1], timeout_s=TIMEOUT_S)
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
 def test_train_that_has_left_an_area_repeats_the_release_that_its_recovery_has_lost(
-    tmp_path, monkeypatch
+    tmp_path, monkeypatch, is_restarted
 ):
     monkeypatch.setattr("vumara.network_train.EPOCH_CHECK_INTERVAL_MS", 1_000)
     with contextlib.ExitStack() as stack:
@@ -231,7 +232,13 @@ def test_train_that_has_left_an_area_repeats_the_release_that_its_recovery_has_l
         restore_replicas = save_replicas(railway.areas[1])
         railway.place_train(0, EASTBOUND[6:7])
         railway.request_path(0, EASTBOUND[6:])
-        railway.wait_until(lambda: train.connected_areas == {2})
+        railway.wait_until(lambda: 1 not in train.connected_areas)
+        if is_restarted:
+            # This process sends the area no request, since its old epoch shows no block.
+            train = railway.start_process(0)
+            railway.wait_until(lambda: all(train.replies))
+            railway.request_path(0, EASTBOUND[6:])
+            railway.wait_until(lambda: 1 not in train.connected_areas)
         restore_replicas()
         recover_cluster(railway.areas[1], "--accept-data-loss")
 

@@ -1,6 +1,7 @@
 """Sends one dispatcher's orders to the areas of a network, on the caller's thread."""
 
 import enum
+import re
 import resource
 import selectors
 import time
@@ -21,6 +22,7 @@ from .client import (
 )
 from .commands import Command, CommandReply, Restriction
 from .config import DeviceKeys
+from .crypto import compute_hash
 from .device import Clock
 from .dispatcher import Dispatcher, may_lack_reports
 from .errors import ConfigError, RecoveredError, VumaraError
@@ -35,6 +37,8 @@ _AreaOrder: TypeAlias = Callable[[int, "_AreaConsole"], _Steps["AreaResult"]]
 _FILES_PER_AREA = 32
 """Covers an area's 7 connections, concurrent attempts to connect, and the application's share."""
 _STOPS = (commands.StopAll, commands.StopBlocks, commands.StopTrain)
+_ORDER_TAG_PATTERN = re.compile(r"\[order [0-9a-f]{8}\]$")
+"""Ends the reason of each part of an order for several areas."""
 
 
 class AreaStatus(enum.IntEnum):
@@ -76,6 +80,20 @@ class TrainOrderResult:
     areas: dict[int, AreaResult]
     is_train_covered: bool
     """Whether the order is in effect wherever the train holds blocks."""
+
+
+@dataclass(frozen=True)
+class _OrderParts:
+    """What identifies the parts of an order."""
+
+    kind: commands.RestrictionKind
+    reason: str
+    areas: frozenset[int]
+    """Those that are known to have a part. In another, only a tag in `reason` proves one."""
+
+    def contains(self, area: int, entry: commands.RestrictionEntry) -> bool:
+        has_tag = entry.reason == self.reason and bool(_ORDER_TAG_PATTERN.search(self.reason))
+        return entry.summary.kind == self.kind and (area in self.areas or has_tag)
 
 
 def _classify_reply(reply: CommandReply) -> AreaStatus:
@@ -151,9 +169,11 @@ class _AreaConsole(Client):
             while time.monotonic() < retry_at_s:
                 yield
 
-    def impose(self, restriction_id: int, restriction: Restriction) -> _Steps[AreaResult]:
+    def impose(
+        self, restriction_id: int, restriction: Restriction, reason: str
+    ) -> _Steps[AreaResult]:
         """An idle console learns of a recovery only by this command, which it then repeats."""
-        command = commands.Impose(restriction_id, restriction)
+        command = commands.ImposeWithReason(restriction_id, restriction, reason)
         try:
             result = yield from self.send_once(command)
         except RecoveredError:
@@ -220,8 +240,8 @@ class NetworkDispatcher:
         self._consoles: dict[int, _AreaConsole] = {}
         # By area, as of its last result.
         self._layout_digests: dict[int, bytes] = {}
-        # The kind of this dispatcher's newest order with each identifier, until that is lifted.
-        self._order_kinds: dict[int, commands.RestrictionKind] = {}
+        # This dispatcher's newest order with each identifier, until that is lifted.
+        self._orders: dict[int, _OrderParts] = {}
 
     def __enter__(self) -> Self:
         return self
@@ -281,7 +301,9 @@ class NetworkDispatcher:
         stop = commands.StopTrain(train)
         _check_commands([commands.Impose(restriction_id, stop)])
         areas = range(len(self._keys))
-        results = self._stop_train_in_areas(restriction_id, stop, areas, timeout_s)
+        reason = self._create_reason(dict.fromkeys(areas, stop))
+        results = self._stop_train_in_areas(restriction_id, stop, reason, areas, timeout_s)
+        self._record_order(restriction_id, reason, results)
         return TrainOrderResult(results, self._is_train_covered(results))
 
     def begin_removal(
@@ -293,6 +315,7 @@ class NetworkDispatcher:
         """
         stop = commands.StopTrain(train)
         _check_commands([commands.Impose(stop_id, stop)])
+        reason = self._create_reason(dict.fromkeys(range(len(self._keys)), stop))
 
         def remove_in_area(_: int, console: _AreaConsole) -> _Steps[AreaResult]:
             result = yield from console.send_once(commands.BeginRemoval(train))
@@ -303,18 +326,19 @@ class NetworkDispatcher:
                 return result
             if not result.train.path:
                 return replace(result, status=AreaStatus.NOT_CONCERNED)
-            result = yield from console.impose(stop_id, stop)
+            result = yield from console.impose(stop_id, stop, reason)
             result = replace(result, status=max(result.status, AreaStatus.NOT_AUTHORIZED))
             return (yield from console.add_train_state(result, train))
 
         results = self._run_in_areas(range(len(self._keys)), remove_in_area, timeout_s, True)
         if not self._is_train_confined(results):
             areas = [area for area in results if results[area].status is AreaStatus.NOT_CONCERNED]
-            for area, result in self._stop_train_in_areas(stop_id, stop, areas, timeout_s).items():
+            stops = self._stop_train_in_areas(stop_id, stop, reason, areas, timeout_s)
+            for area, result in stops.items():
                 is_holder = result.train is not None and bool(result.train.path)
                 minimum = AreaStatus.NOT_AUTHORIZED if is_holder else AreaStatus.APPLIED
                 results[area] = replace(result, status=max(result.status, minimum))
-        self._record_order(stop_id, results)
+        self._record_order(stop_id, reason, results)
         return TrainOrderResult(results, self._is_train_covered(results))
 
     def lift_restriction(
@@ -323,68 +347,93 @@ class NetworkDispatcher:
         """Lift the restriction in every area for which the dispatcher has keys, and that has it.
 
         Areas can use one identifier for different orders. If this object has imposed one with it,
-        only restrictions of that kind are lifted. Otherwise all areas must answer, and their
-        restrictions must have one kind and reason. Any other is `REFUSED`, and is the first entry
+        only that order is lifted. Otherwise all areas must answer, and the tags in their reasons
+        must show the restrictions as one order. Any other is `REFUSED`, and is the first entry
         of its `reply`, with the serial for a `WithSerial`.
         """
         lift = commands.Lift(restriction_id)
         _check_commands([lift])
         areas, called_ms = [area for area, keys in enumerate(self._keys) if keys], self._clock()
-        kind, results = self._order_kinds.get(restriction_id), {}
-        if kind is None:
+        order, results = self._orders.get(restriction_id), {}
+        if order is None:
             results = self._run_in_areas(
                 areas, lambda _, console: console.find_restriction(restriction_id), timeout_s
             )
             entries = {area: entry for area in areas if (entry := _get_first_entry(results[area]))}
-            orders = {(entry.summary.kind, entry.reason) for entry in entries.values()}
-            if len(orders) != 1 or any(it.status > AreaStatus.APPLIED for it in results.values()):
+            if not entries:
+                return results
+            area, first = next(iter(entries.items()))
+            order = _OrderParts(first.summary.kind, first.reason, frozenset([area]))
+            is_one_order = all(order.contains(*each) for each in entries.items())
+            if not is_one_order or any(it.status > AreaStatus.APPLIED for it in results.values()):
                 return results | {
                     area: replace(results[area], status=AreaStatus.REFUSED) for area in entries
                 }
-            areas, kind = list(entries), orders.pop()[0]
+            areas = list(entries)
 
-        def lift_in_area(_: int, console: _AreaConsole) -> _Steps[AreaResult]:
+        def lift_in_area(area: int, console: _AreaConsole) -> _Steps[AreaResult]:
             console.called_ms = called_ms
             stored = yield from console.find_restriction(restriction_id)
             if (entry := _get_first_entry(stored)) is None:
                 return stored
-            if entry.summary.kind != kind:
+            if not order.contains(area, entry):
                 return replace(stored, status=AreaStatus.REFUSED)
             return (yield from console.send_once(lift))
 
         results |= self._run_in_areas(areas, lift_in_area, timeout_s)
         if all(result.status <= AreaStatus.APPLIED for result in results.values()):
-            self._order_kinds.pop(restriction_id, None)
+            self._orders.pop(restriction_id, None)
         return results
 
     def _impose_restrictions(
         self, restriction_id: int, restrictions: Mapping[int, Restriction], timeout_s: float
     ) -> dict[int, AreaResult]:
         _check_commands(commands.Impose(restriction_id, each) for each in restrictions.values())
+        reason = self._create_reason(restrictions)
         results = self._run_in_areas(
             restrictions,
-            lambda area, console: console.impose(restriction_id, restrictions[area]),
+            lambda area, console: console.impose(restriction_id, restrictions[area], reason),
             timeout_s,
             any(isinstance(each, _STOPS) for each in restrictions.values()),
         )
-        self._record_order(restriction_id, results)
+        self._record_order(restriction_id, reason, results)
         return results
 
     def _stop_train_in_areas(
-        self, restriction_id: int, stop: commands.StopTrain, areas: Iterable[int], timeout_s: float
+        self,
+        restriction_id: int,
+        stop: commands.StopTrain,
+        reason: str,
+        areas: Iterable[int],
+        timeout_s: float,
     ) -> dict[int, AreaResult]:
         def stop_in_area(_: int, console: _AreaConsole) -> _Steps[AreaResult]:
-            result = yield from console.impose(restriction_id, stop)
+            result = yield from console.impose(restriction_id, stop, reason)
             return (yield from console.add_train_state(result, stop.train))
 
-        results = self._run_in_areas(areas, stop_in_area, timeout_s, True)
-        self._record_order(restriction_id, results)
-        return results
+        return self._run_in_areas(areas, stop_in_area, timeout_s, True)
 
-    def _record_order(self, restriction_id: int, results: Mapping[int, AreaResult]) -> None:
-        for result in results.values():
-            if isinstance(result.reply, commands.Imposed | commands.RestrictionDetails):
-                self._order_kinds[restriction_id] = result.reply.summary.kind
+    def _create_reason(self, restrictions: Mapping[int, Restriction]) -> str:
+        """Return the tag of an order for several areas, which a repetition gets too, or no text."""
+        parts = sorted(
+            entry.cluster.cluster_id + encode_value(Restriction, restrictions[area])
+            for area, entry in enumerate(self.network.areas)
+            if area in restrictions
+        )
+        digest = compute_hash(b"vumara order tag", b"".join(parts))
+        return f"[order {digest[:4].hex()}]" if len(parts) > 1 else ""
+
+    def _record_order(
+        self, restriction_id: int, reason: str, results: Mapping[int, AreaResult]
+    ) -> None:
+        reply_types = commands.Imposed | commands.PartlyImposed | commands.RestrictionDetails
+        kinds = {
+            area: result.reply.summary.kind
+            for area, result in results.items()
+            if isinstance(result.reply, reply_types)
+        }
+        if kinds:
+            self._orders[restriction_id] = _OrderParts(kinds[min(kinds)], reason, frozenset(kinds))
 
     def _is_train_confined(self, results: Mapping[int, AreaResult]) -> bool:
         paths = {

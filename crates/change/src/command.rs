@@ -40,9 +40,76 @@ pub enum ClusterCommand {
     ListDevices { first_device: DeviceId } = 132,
     /// Judges every live block of closure `id` in one state, each like a `ShowBlock`.
     CheckClosure { id: RestrictionId } = 134,
+    /// Acts as `ProposeChange`. If it confirms the change, the replicas also judge `checks`.
+    ProposeCheckedChange {
+        byte_count: u32,
+        offset: u32,
+        #[serde(skip)]
+        bytes: Vec<u8>,
+        checks: ChangeChecks,
+    } = 135,
+}
+
+/// What the confirming console has checked, and the replicas cannot.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize,
+)]
+pub struct ChangeChecks {
+    /// The dispatcher has seen the restrictions whose serials have lower numbers. The change is refused
+    /// if another covers track that it removes.
+    pub next_serial_number: Option<u64>,
+    /// Whether a later recovery knows the change's time limits. Otherwise it is refused if they need a
+    /// longer fence than all earlier ones.
+    pub has_fence_record: bool,
 }
 
 impl ClusterCommand {
+    /// Returns this command with `checks` if it is a proposal, and they are not the default. Replicas
+    /// of 0.4.0 know only proposals without.
+    pub fn with_checks(self, checks: ChangeChecks) -> Self {
+        match self {
+            Self::ProposeChange {
+                byte_count,
+                offset,
+                bytes,
+            } if checks != ChangeChecks::default() => Self::ProposeCheckedChange {
+                byte_count,
+                offset,
+                bytes,
+                checks,
+            },
+            command => command,
+        }
+    }
+
+    /// The inverse of [`Self::with_checks`].
+    pub fn split_checks(self) -> (Self, ChangeChecks) {
+        match self {
+            Self::ProposeCheckedChange {
+                byte_count,
+                offset,
+                bytes,
+                checks,
+            } => (
+                Self::ProposeChange {
+                    byte_count,
+                    offset,
+                    bytes,
+                },
+                checks,
+            ),
+            command => (command, ChangeChecks::default()),
+        }
+    }
+
+    /// Returns whether it is a part of a proposal. All other commands are queries.
+    pub fn is_proposal(&self) -> bool {
+        matches!(
+            self,
+            Self::ProposeChange { .. } | Self::ProposeCheckedChange { .. }
+        )
+    }
+
     /// Returns the commands that propose `change`, in order.
     pub fn split_change(change: &Change) -> Vec<Self> {
         let bytes = change.encode();
@@ -163,7 +230,9 @@ pub enum ChangeRefusal {
     Outdated { number: u32 },
     #[error("the replicas are still activating configuration_number={number}")]
     Unpublished { number: u32 },
-    #[error("a parameter is outside its range")]
+    #[error(
+        "a parameter is outside its range, or time limits rise that no provisioning file records"
+    )]
     InvalidParameters,
     #[error(
         "removal_wait_ms must be at least {minimum_ms}, because a train may still use an earlier \
@@ -234,6 +303,12 @@ pub enum ChangeRefusal {
         block.0
     )]
     UndeclaredSwitch { block: BlockId },
+    #[error(
+        "restriction={} was imposed on the removed block={} after the console's check; confirm the change again",
+        id.0,
+        block.0
+    )]
+    UnseenRestriction { id: RestrictionId, block: BlockId },
 }
 
 impl ChangeRefusal {

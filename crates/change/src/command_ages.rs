@@ -7,7 +7,7 @@
 //! An owner that has restarted since a date, or has counted the window and 2 s, has expired it.
 //! With one restart, 2 faulty owners therefore cost the dispatchers one repetition. A confirmation
 //! reaches a correct replica at most 6 s after the window of its proposal. Above 60 s, a 64th of
-//! the excess is added.
+//! the excess is added. So the replicas count a window that is shorter by [`compute_window_margin_ms`].
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::VecDeque;
@@ -15,6 +15,15 @@ use vumara_protocol::{MATCH_QUORUM, OwnerClocks, REPLICA_COUNT, ReplicaMask};
 
 /// The intervals into which an owner's samples divide the longest window.
 const SAMPLE_INTERVAL_COUNT: u64 = 64;
+
+/// Returns by how much a confirmation window of `window_ms` may end early, so that it never ends late.
+/// Its first 10 s are exempt, or the dispatchers could not confirm in time.
+pub fn compute_window_margin_ms(window_ms: u64) -> u64 {
+    let excess_ms = window_ms
+        .saturating_sub(60_000)
+        .div_ceil(SAMPLE_INTERVAL_COUNT);
+    (6_000 + excess_ms).min(window_ms.saturating_sub(10_000))
+}
 
 /// A reading that was taken before the batch of logical time `time_ms` was decided.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

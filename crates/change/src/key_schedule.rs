@@ -139,7 +139,7 @@ impl Verifier for KeySchedule {
             byte_count,
             offset,
             bytes,
-        }) = ClusterCommand::decode(payload)
+        }) = ClusterCommand::decode(payload).map(|it| it.split_checks().0)
         else {
             return false;
         };

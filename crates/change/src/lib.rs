@@ -32,9 +32,10 @@ pub use chain::{Chain, ChainError, PublishedChange};
 pub use change::{Amendment, Change, MAX_ADDED_DEVICE_COUNT, MAX_CHANGE_BYTES};
 pub use closure::TrackState;
 pub use command::{
-    CHANGE_PART_BYTES, ChangeRefusal, ClusterCommand, ClusterReply, DEVICE_PAGE_LENGTH,
-    DeviceSummary, StoredClusterCommand, is_cluster_payload,
+    CHANGE_PART_BYTES, ChangeChecks, ChangeRefusal, ClusterCommand, ClusterReply,
+    DEVICE_PAGE_LENGTH, DeviceSummary, StoredClusterCommand, is_cluster_payload,
 };
+pub use command_ages::compute_window_margin_ms;
 pub use key_schedule::KeySchedule;
 pub use link::{Link, SignedLink};
 pub use log::{ChangeLog, CommandContext, Configurations, MAX_PROPOSAL_COUNT, Transition};

@@ -318,13 +318,19 @@ impl Configurations {
     }
 
     /// Records the owners' clocks in `batch`, whose logical time is `time_ms`. If it has any, returns
-    /// the lowest date that is not older than `window_ms` in real time. Call it before the batch's inputs.
-    pub fn begin_batch(&mut self, batch: &Batch, time_ms: u64, window_ms: u64) -> Option<u64> {
+    /// the lowest date that is not older than `window_ms - margin_ms` in real time. Call it before the batch's inputs.
+    pub fn begin_batch(
+        &mut self,
+        batch: &Batch,
+        time_ms: u64,
+        window_ms: u64,
+        margin_ms: u64,
+    ) -> Option<u64> {
         let max_extension_ms = (Parameters::default().confirmation_window_ms)
             .saturating_sub(self.current.parameters.confirmation_window_ms);
         let ages = &mut self.log.command_ages;
         ages.record_clocks(batch.owner_clocks()?, time_ms, window_ms + max_extension_ms);
-        Some(ages.find_min_date_ms(window_ms))
+        Some(ages.find_min_date_ms(window_ms - margin_ms))
     }
 
     /// Executes [`crate::ClusterCommand::ProposeChange`]. `Err` is the final reply. A proposal

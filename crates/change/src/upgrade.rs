@@ -31,6 +31,9 @@ impl ClusterCommand {
         match self {
             Self::ProposeChange {
                 offset: 0, bytes, ..
+            }
+            | Self::ProposeCheckedChange {
+                offset: 0, bytes, ..
             } => Some(Change::decode(bytes).ok()?.upgrade?.release),
             _ => None,
         }

@@ -37,7 +37,7 @@ fn main() -> Result<()> {
             train.send_request(&request, TIMEOUT)?;
         }
         train.run_for(Duration::from_millis(50))?;
-        let blocks = train.get_permitted_blocks(|segment| Some(segment) == occupied);
+        let blocks = train.get_permitted_path(occupied.as_slice());
         let pairs = blocks.iter().map(|it| [it.area.0, it.held.segment.0]);
         println!("{:?}", Vec::from_iter(pairs));
     }

@@ -40,7 +40,7 @@ fn main() -> Result<()> {
             };
             train.send_request(&request, TIMEOUT)?;
         }
-        let blocks = train.get_permitted_blocks(|segment| segment == occupied);
+        let blocks = train.get_permitted_path(&[occupied]);
         println!("{:?}", Vec::from_iter(blocks.iter().map(|it| it.segment.0)));
     }
     Ok(())

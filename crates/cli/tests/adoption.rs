@@ -225,7 +225,7 @@ fn create_move() -> Request {
 }
 
 fn count_permitted_blocks(train: &TrainClient) -> usize {
-    (train.get_permitted_blocks(|segment| segment == GRANTED_PATH[0])).len()
+    (train.get_permitted_path(&[GRANTED_PATH[0]])).len()
 }
 
 fn wait_for_permission(train: &mut TrainClient) {

@@ -356,11 +356,7 @@ fn a_train_rotates_its_keys_and_keeps_its_permission() {
     train
         .replace_keys(read_keys(&cluster, "trains-next.keys").remove(0))
         .unwrap();
-    assert!(
-        !train
-            .get_permitted_blocks(|it| it == GRANTED_PATH[0])
-            .is_empty()
-    );
+    assert!(!train.get_permitted_path(&[GRANTED_PATH[0]]).is_empty());
     assert_eq!(
         list_segments(&request_path(&mut train, &GRANTED_PATH).0),
         GRANTED_PATH

@@ -265,7 +265,7 @@ fn recalled_block_stays_permitted_and_then_goes_to_the_leader() {
             railway.request_blocks(0, 3),
             create_held_end(TrainId::RECALL)
         );
-        railway.trains[0].get_permitted_blocks(|it| it.0 == 0).len() == 3
+        railway.trains[0].get_permitted_path(&[SegmentId(0)]).len() == 3
     });
     assert_eq!(railway.request_blocks(0, 2), AuthorityEnd::PathEnd);
     assert_eq!(railway.request_blocks(0, 3), create_held_end(TrainId(1)));

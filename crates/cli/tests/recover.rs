@@ -202,7 +202,7 @@ fn saved_grants_and_closures_survive_4_lost_disks_and_trains_stop_until_2_dispat
         assert_eq!(certified.reply.stop_order, expected);
         assert_eq!(
             train
-                .get_permitted_blocks(|it| it == request.get_path()[0])
+                .get_permitted_path(&[request.get_path()[0]])
                 .is_empty(),
             expected.is_some()
         );

@@ -100,11 +100,7 @@ fn assert_train_adopts(train: &mut TrainClient, epoch: u32) {
         reply.stop_order.is_some() && list_segments(reply) == GRANTED_PATH,
         "{reply:?}"
     );
-    assert!(
-        train
-            .get_permitted_blocks(|it| it == GRANTED_PATH[0])
-            .is_empty()
-    );
+    assert!(train.get_permitted_path(&[GRANTED_PATH[0]]).is_empty());
 }
 
 fn fetch_state(cluster: &LocalCluster, index: usize, mut state: RecoveryState) -> (u32, u32) {

@@ -59,7 +59,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         for (area, answer) in train.send_request(&request, TIMEOUT)?.replies {
             println!("{}: {:?}", network.area_name(area), answer.reply.outcome);
         }
-        let permitted = train.get_permitted_blocks(|segment| segment == path[0]);
+        let permitted = train.get_permitted_path(&[path[0]]);
         println!("may move on {} blocks", permitted.len());
     }
     Ok(())

@@ -59,7 +59,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             .iter()
             .map(|proof| proof.replica.index())
             .collect();
-        let permitted = train.get_permitted_blocks(|segment| segment == path[0]);
+        let permitted = train.get_permitted_path(&[path[0]]);
         println!(
             "{:?}, signed by replicas {signers:?}: may move on {} blocks",
             answer.reply.outcome,

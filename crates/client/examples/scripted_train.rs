@@ -140,15 +140,14 @@ impl Script {
     fn get_permission(&self, front_offset_m: f64, occupied_numbers: &[u64]) -> String {
         let (now, occupied) = (self.mocks[0].now, self.convert_segments(occupied_numbers));
         let (blocks, distance_m) = if let Some(client) = &self.client {
-            let is_occupying = |it| occupied.contains(&it);
-            let blocks = client.get_permitted_blocks(now, NETWORK_TRAIN, is_occupying);
+            let blocks = client.get_permitted_blocks(now, NETWORK_TRAIN, &occupied);
             let blocks = blocks.iter().map(|it| HeldBlock {
                 segment: SegmentId(it.area.0 * self.get_area_segment_count() + it.held.segment.0),
                 ..it.held
             });
             (
                 Vec::from_iter(blocks),
-                client.get_permitted_distance_m(now, NETWORK_TRAIN, is_occupying, front_offset_m),
+                client.get_permitted_distance_m(now, NETWORK_TRAIN, &occupied, front_offset_m),
             )
         } else {
             let (client, layout) = (&self.mocks[0].client, self.network.area_layout(AreaId(0)));

@@ -89,7 +89,7 @@ impl CommandDate {
             ) => MAX_HEIGHT_AGE_US,
             Ok(_) => return None,
             Err(_) => match ClusterCommand::decode(payload) {
-                Ok(ClusterCommand::ProposeChange { .. }) => MAX_HEIGHT_AGE_US,
+                Ok(command) if command.is_proposal() => MAX_HEIGHT_AGE_US,
                 _ => return None,
             },
         };

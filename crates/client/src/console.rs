@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use vumara_authority::{Encoding, RestrictionId};
 use vumara_change::{
-    Change, ChangeRefusal, ClusterCommand, ClusterReply, DeviceSummary, Link, PublishedChange,
-    SignedLink, TrackState,
+    Change, ChangeChecks, ChangeRefusal, ClusterCommand, ClusterReply, DeviceSummary, Link,
+    PublishedChange, SignedLink, TrackState,
 };
 use vumara_protocol::DeviceId;
 
@@ -42,7 +42,8 @@ impl From<ClusterReply> for ConsoleError {
 /// `timeout` limits the wait for each reply.
 impl DispatcherClient {
     /// Proposes `change`. Returns whether that confirmed another dispatcher's proposal: the change
-    /// is then applied, and the replicas publish its link.
+    /// is then applied, and the replicas publish its link. They refuse a raise of
+    /// `report_max_age_ms + removal_wait_ms` above all earlier values, which needs [`ChangeChecks`].
     ///
     /// [`Self::backdate_commands`] ends with the first part, or no long upload could be confirmed.
     /// The cluster refuses a part that does not follow the previous one within the window.
@@ -51,21 +52,26 @@ impl DispatcherClient {
         change: &Change,
         timeout: Duration,
     ) -> Result<bool, ConsoleError> {
-        Ok(self.upload_change(change, timeout)?.0)
+        Ok(self
+            .upload_change(change, ChangeChecks::default(), timeout)?
+            .0)
     }
 
-    /// Like [`Self::propose_change`]. If `change` has several parts, it also returns the value of
+    /// Like [`Self::propose_change`], with `checks`. If `change` has several parts, it also returns the value of
     /// [`read_monotonic_us`] before the last one, which starts the confirmation window.
     pub fn upload_change(
         &mut self,
         change: &Change,
+        checks: ChangeChecks,
         timeout: Duration,
     ) -> Result<(bool, Option<Micros>), ConsoleError> {
         let (mut reply, mut last_part_us) = (ClusterReply::PartStored, None);
         for (index, command) in ClusterCommand::split_change(change).into_iter().enumerate() {
             if reply == ClusterReply::PartStored {
                 last_part_us = (index > 0).then(read_monotonic_us);
-                reply = self.send_cluster_command(&command, timeout)?.reply;
+                reply = self
+                    .send_cluster_command(&command.with_checks(checks), timeout)?
+                    .reply;
                 self.backdate_commands(None);
             }
         }

@@ -99,18 +99,18 @@ fn devices_work_across_restarts_of_the_cluster_and_of_a_train() {
         .map(|held| held.detection)
         .collect();
     assert_eq!(detections, [Detection::Occupied, Detection::Clear]);
-    assert_eq!(
-        train
-            .get_permitted_blocks(|segment| segment == SegmentId(0))
-            .len(),
-        2
-    );
+    assert_eq!(train.get_permitted_path(&[SegmentId(0)]).len(), 2);
     // The front has overrun the authority, in either case into a block that the train does not hold.
+    #[expect(
+        deprecated,
+        reason = "programs of 0.4.0 state their position by a predicate"
+    )]
     for path in [&[0, 2, 4][..], &[0, 2]] {
         let path = path.iter().copied().map(SegmentId).collect();
         (train.send_request(&Request::Move { path, marks: 0 }, TIMEOUT)).unwrap();
         assert_ne!(train.get_permitted_blocks(|it| it.0 == 2), []);
         assert_eq!(train.get_permitted_blocks(|it| [2, 4].contains(&it.0)), []);
+        assert_eq!(train.get_permitted_path(&[2, 4].map(SegmentId)), []);
     }
 
     let mut dispatchers = [1, 2].map(|offset| {

@@ -388,7 +388,6 @@ fn added_devices_start_from_the_original_cluster_file() {
 }
 
 #[test]
-#[should_panic(expected = "the overrun into the added block has not ended the permission")]
 fn overrun_into_a_block_that_a_change_has_added_ends_the_permission() {
     let fixture = Fixture::new(30_000, 60_000);
     let [layout, longer_layout] = [BLOCK_COUNT, BLOCK_COUNT + 1].map(Layout::straight_line);
@@ -412,9 +411,9 @@ fn overrun_into_a_block_that_a_change_has_added_ends_the_permission() {
     let (request, start) = (Request::Move { path, marks: 1 }, Instant::now());
     loop {
         train.send_request(&request, TIMEOUT).unwrap();
-        let blocks = train.get_permitted_blocks(|it| it == last || it == added);
+        let blocks = train.get_permitted_path(&[last, added]);
         // A permission that is still valid excludes a lapse as the cause of empty `blocks`.
-        if !train.get_permitted_blocks(|it| it == last).is_empty() {
+        if !train.get_permitted_path(&[last]).is_empty() {
             return assert!(
                 blocks.is_empty(),
                 "the overrun into the added block has not ended the permission"

@@ -40,7 +40,7 @@ fn wait_for_permission(
     expected_count: usize,
 ) {
     let deadline = Instant::now() + STEP_TIMEOUT;
-    while train.get_permitted_blocks(|it| it.0 == segment).len() != expected_count {
+    while train.get_permitted_path(&[SegmentId(segment)]).len() != expected_count {
         assert!(Instant::now() < deadline, "reply={:?}", train.get_reply());
         train.run_for(CYCLE).unwrap();
         sensors.run_for(CYCLE).unwrap();
@@ -91,7 +91,7 @@ fn waiting_train_gets_a_released_block_and_a_stop_order_without_another_request(
         .run_for(Duration::from_millis(parameters.report_max_age_ms / 8))
         .unwrap();
     request_move(&mut follower, &[0, 2]);
-    assert_eq!(follower.get_permitted_blocks(|it| it.0 == 0).len(), 1);
+    assert_eq!(follower.get_permitted_path(&[SegmentId(0)]).len(), 1);
     request_move(&mut leader, &[4]);
     wait_for_permission(&mut follower, &mut sensors, 0, 2);
 

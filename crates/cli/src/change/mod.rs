@@ -13,7 +13,8 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use vumara_change::Change;
+use vumara_authority::Recovery;
+use vumara_change::{Change, ChangeChecks, compute_window_margin_ms};
 use vumara_client::{ConsoleError, read_monotonic_us};
 use vumara_config::{ClusterConfig, ClusterDirectory, read_change_file, read_recorded_change_file};
 use vumara_recovery::find_raised_fence_ms;
@@ -98,22 +99,22 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
                  prepare it again with this version",
                 file.display()
             );
-            restrictions::check_ending_restrictions(
+            let next_serial_number = restrictions::check_ending_restrictions(
                 &mut console,
                 &config,
                 &change,
                 &ending_restrictions,
                 waited_us,
             )?;
-            let status = confirm_change(&mut console, &mut config, &change)?;
-            if status == Status::Applied
-                && let Err(error) =
-                    network.check_applied_change(&config, &change, &console_arguments)
-            {
-                print_diagnostic!(
-                    "warning: another area may have changed meanwhile, so keep the new track closed \
-                     until `vumara layout check` accepts the network: {error:#}"
-                );
+            let [current_ms, next_ms] = [&config.parameters, &change.amendment.parameters]
+                .map(Recovery::compute_fence_duration_ms);
+            let checks = ChangeChecks {
+                next_serial_number,
+                has_fence_record: next_ms > current_ms,
+            };
+            let status = confirm_change(&mut console, &mut config, &change, checks)?;
+            if status == Status::Applied {
+                network.check_applied_change(&mut console, &config, &change, &console_arguments)?;
             }
             return Ok(status.to_exit_code());
         }
@@ -198,11 +199,17 @@ fn confirm_change(
     console: &mut Console,
     config: &mut ClusterConfig,
     change: &Change,
+    checks: ChangeChecks,
 ) -> Result<Status> {
     let number = change.amendment.number;
-    let (status, text) = match console.client.upload_change(change, console.timeout) {
+    let (status, text) = match console
+        .client
+        .upload_change(change, checks, console.timeout)
+    {
         Ok((false, last_part_us)) => {
             let window_ms = change.compute_window_ms(&config.parameters, config.roster.counts());
+            let window_ms =
+                window_ms - compute_window_margin_ms(config.parameters.confirmation_window_ms);
             let start_us =
                 last_part_us.or((!console.is_session_overdue).then_some(console.started_us));
             let age = start_us.map(|it| Duration::from_micros(read_monotonic_us() - it));

@@ -5,14 +5,19 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use vumara_authority::{
+    BlockId, Command, CommandRefusal, CommandReply, MAX_RESTRICTION_BLOCK_COUNT, Restriction,
+    RestrictionId,
+};
 use vumara_change::Change;
 use vumara_config::{ClusterConfig, ClusterDirectory, NetworkConfig, NetworkDirectory};
 use vumara_layout::Layout;
 use vumara_service::raise_open_file_limit;
 
 use crate::adoption::is_layout_current;
-use crate::console::ConsoleArguments;
+use crate::console::{Console, ConsoleArguments};
+use crate::dispatch::RANDOM_IDS;
 
 #[derive(clap::Args)]
 #[group(id = "network_arguments", multiple = true)]
@@ -94,17 +99,32 @@ impl Arguments {
 
     /// Checks the network again once `cluster` has published `change`. Areas exchange no messages, so
     /// two can change at once, but then at least one of the two consoles sees both changes here.
+    /// Unless the network fits, it stops the added blocks, and fails.
     pub fn check_applied_change(
         &self,
+        console: &mut Console,
         cluster: &ClusterConfig,
         change: &Change,
-        console: &ConsoleArguments,
+        arguments: &ConsoleArguments,
     ) -> Result<()> {
         if !change.has_layout_change() {
             return Ok(());
         }
-        self.update_other_areas(cluster, change, console)?;
-        self.check_layout(cluster, cluster.load_layout()?, 0)
+        let Err(error) = (self.update_other_areas(cluster, change, arguments))
+            .and_then(|()| self.check_layout(cluster, cluster.load_layout()?, 0))
+        else {
+            return Ok(());
+        };
+        let protection = match stop_added_blocks(console, change) {
+            Ok(ids) => format!("restrictions={ids:?} stop the added blocks: lift them only"),
+            Err(error) => format!(
+                "the added blocks may NOT be stopped ({error:#}): stop them now, and use them only"
+            ),
+        };
+        Err(error.context(format!(
+            "the change is applied, but another area may have changed meanwhile; {protection} once \
+             `vumara layout check` accepts the network"
+        )))
     }
 
     /// Checks the network in which `cluster` has applied `change`, if that has a layout.
@@ -152,6 +172,36 @@ impl Arguments {
             format!("the layout does not fit {path}; if another area changes too, pass --neighbour-layout")
         })
     }
+}
+
+/// Imposes stops on the blocks that the applied `change` has added, and returns their identifiers.
+fn stop_added_blocks(console: &mut Console, change: &Change) -> Result<Vec<u32>> {
+    let block_count = change.amendment.device_counts[0];
+    let first_block = block_count - change.layout.added_blocks.len() as u32;
+    let added_blocks = Vec::from_iter((first_block..block_count).map(BlockId));
+    let mut ids = Vec::new();
+    for blocks in added_blocks.chunks(MAX_RESTRICTION_BLOCK_COUNT) {
+        loop {
+            let id = rand::random_range(RANDOM_IDS);
+            let command = Command::ImposeWithReason {
+                id: RestrictionId(id),
+                restriction: Restriction::StopBlocks {
+                    blocks: blocks.to_vec(),
+                },
+                reason: "Another area may have added this track".into(),
+            };
+            match console
+                .client
+                .send_command(&command, console.timeout)?
+                .reply
+            {
+                CommandReply::Imposed(_) => break ids.push(id),
+                CommandReply::Refused(CommandRefusal::IdentifierInUse) => {}
+                reply => bail!("expected a stop to be imposed, but got {reply:?}"),
+            }
+        }
+    }
+    Ok(ids)
 }
 
 #[cfg(test)]

@@ -19,25 +19,38 @@ const MAX_QUERY_TIME_US: Micros = 1_000_000;
 /// Bounds the search while other dispatchers keep imposing restrictions.
 const MAX_PASS_COUNT: usize = 8;
 
+struct Scan {
+    /// Each restriction that covers any of the searched blocks, with those that it covers.
+    restrictions: Vec<(RestrictionId, Vec<BlockId>)>,
+    /// A restriction that the scan has missed has a serial with at least this number.
+    next_serial_number: u64,
+}
+
 /// Prints the restrictions of the track that `change` may move without them. Fails unless
 /// `stated_ids` has all of them. The console has waited for `waited_us` since its call.
+///
+/// Returns [`vumara_change::ChangeChecks::next_serial_number`], if any restriction can end.
 pub fn check_ending_restrictions(
     console: &mut Console,
     config: &ClusterConfig,
     change: &Change,
     stated_ids: &[u32],
     waited_us: Micros,
-) -> Result<()> {
+) -> Result<Option<u64>> {
     if change.layout.added_blocks.is_empty()
         || change.layout.successions.iter().all(|it| it.is_complete)
     {
-        return Ok(());
+        return Ok(None);
     }
     let (layout, removed) = (config.load_layout()?, config.load_removed_track()?);
     let review = Review::new(&layout, &change.layout, &removed)?;
     let mut ending_ids = Vec::new();
     let removed_blocks = review.list_unconfirmed_removals();
-    for (id, blocks) in find_restrictions(console, &removed_blocks, waited_us)? {
+    if removed_blocks.is_empty() {
+        return Ok(None);
+    }
+    let scan = find_restrictions(console, &removed_blocks, waited_us)?;
+    for (id, blocks) in scan.restrictions {
         let names = Vec::from_iter(blocks.into_iter().map(|it| review.format_name(it)));
         writeln!(
             io::stdout(),
@@ -53,10 +66,10 @@ pub fn check_ending_restrictions(
          successor. Otherwise repeat this command with --ending-restrictions {}",
         Vec::from_iter(ending_ids.iter().map(u32::to_string)).join(",")
     );
-    Ok(())
+    Ok(Some(scan.next_serial_number))
 }
 
-/// Returns each restriction that covers any of `blocks`, with those that it covers.
+/// Searches the restrictions of `blocks`.
 ///
 /// That takes a query per restriction, and so can take minutes. It therefore reads the list again
 /// until that has no new restriction, and then moves the start of the confirmation window.
@@ -64,28 +77,28 @@ fn find_restrictions(
     console: &mut Console,
     blocks: &BTreeSet<BlockId>,
     mut waited_us: Micros,
-) -> Result<Vec<(RestrictionId, Vec<BlockId>)>> {
-    if blocks.is_empty() {
-        return Ok(Vec::new());
-    }
+) -> Result<Scan> {
     let send_query = |query| {
         let sent_us = read_monotonic_us();
         let answer = console.client.send_command_once(&query, console.timeout)?;
         waited_us += (read_monotonic_us() - sent_us).saturating_sub(MAX_QUERY_TIME_US);
         Ok(answer.reply)
     };
-    let restrictions = scan_restrictions(blocks, send_query)?;
+    let scan = scan_restrictions(blocks, send_query)?;
     console.redate_commands(waited_us);
-    Ok(restrictions)
+    Ok(scan)
 }
 
 fn scan_restrictions(
     blocks: &BTreeSet<BlockId>,
     mut send_query: impl FnMut(Command) -> Result<CommandReply>,
-) -> Result<Vec<(RestrictionId, Vec<BlockId>)>> {
+) -> Result<Scan> {
     // By identifier, the serial and the covered part of `blocks`.
     let mut known = BTreeMap::new();
+    let (mut next_serial_number, mut next_seen_number) = (0, 0);
     for _ in 0..MAX_PASS_COUNT {
+        // Numbers ascend, so this pass lists each remaining restriction up to the highest one seen.
+        next_serial_number = next_seen_number;
         let (mut previous, mut has_new_entry) = (std::mem::take(&mut known), false);
         let mut page_id = Some(RestrictionId(0));
         while let Some(first_id) = page_id {
@@ -95,6 +108,7 @@ fn scan_restrictions(
             };
             for entry in entries.iter().filter(|it| it.summary.block_count > 0) {
                 let (id, serial) = (entry.summary.id, entry.serial);
+                next_seen_number = next_seen_number.max(serial.number + 1);
                 if let Some(unchanged) = previous.remove(&id).filter(|(it, _)| *it == serial) {
                     known.insert(id, unchanged);
                     continue;
@@ -116,7 +130,10 @@ fn scan_restrictions(
         }
     }
     let restrictions = known.into_iter().map(|(id, (_, covered))| (id, covered));
-    Ok(restrictions.filter(|it| !it.1.is_empty()).collect())
+    Ok(Scan {
+        restrictions: restrictions.filter(|it| !it.1.is_empty()).collect(),
+        next_serial_number,
+    })
 }
 
 #[cfg(test)]
@@ -164,17 +181,17 @@ mod tests {
                 restriction: Restriction::StopBlocks { blocks },
             })
         };
-        let found = scan_restrictions(&[BlockId(5)].into(), send_query).unwrap();
+        let scan = scan_restrictions(&[BlockId(5)].into(), send_query).unwrap();
         assert_eq!(
-            found,
+            scan.restrictions,
             [1, 2].map(|id| (RestrictionId(id), vec![BlockId(5)]))
         );
         assert_eq!(shown_ids, [2, 3, 1, 2]);
+        assert_eq!(scan.next_serial_number, 4);
     }
 
     #[test]
-    #[should_panic(expected = "the scan has succeeded without the stop on the removed block")]
-    fn scan_does_not_omit_a_restriction_that_is_imposed_during_its_last_pass() {
+    fn scan_leaves_a_restriction_that_is_imposed_during_its_last_pass_to_the_replicas() {
         // Each pass finds one more stop. Only the one after the last listing is on the removed block.
         let (removed_block, last_id) = (BlockId(5), MAX_PASS_COUNT as u32);
         let mut stop_count = 1;
@@ -195,14 +212,8 @@ mod tests {
                 restriction: Restriction::StopBlocks { blocks },
             })
         };
-        let result = scan_restrictions(&[removed_block].into(), send_query);
-        assert_eq!(stop_count, last_id + 1);
-        if let Ok(found) = result {
-            assert_eq!(
-                found,
-                [(RestrictionId(last_id), vec![removed_block])],
-                "the scan has succeeded without the stop on the removed block"
-            );
-        }
+        let scan = scan_restrictions(&[removed_block].into(), send_query).unwrap();
+        assert_eq!((stop_count, scan.restrictions), (last_id + 1, Vec::new()));
+        assert!((1..=u64::from(last_id)).contains(&scan.next_serial_number));
     }
 }

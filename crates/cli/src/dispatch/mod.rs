@@ -2,7 +2,7 @@
 //!
 //! # Ages and older layouts
 //!
-//! A confirmation window is `confirmation_window_ms` plus 2 s, and starts when the console
+//! A confirmation window ends within `confirmation_window_ms` (rule 19), and starts when the console
 //! connects. A command whose session took over 7 s to open must be repeated. Without `--serial`, a
 //! command is also refused within about 3 s of an identifier's reuse. The console asks for a serial
 //! after the order is in effect, and omits it if that query gets no reply.
@@ -61,6 +61,8 @@ mod selection;
 mod serials;
 mod session;
 mod switches;
+
+pub use self::order::RANDOM_IDS;
 
 use std::fs::File;
 use std::io::{self, BufWriter, Write};

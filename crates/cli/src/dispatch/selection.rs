@@ -62,6 +62,14 @@ impl Selection {
         Ok(())
     }
 
+    /// Returns a text that differs between selections with different selectors.
+    pub fn format_selectors(&self) -> String {
+        format!(
+            "{:?}",
+            (&self.names, &self.prefix, &self.rectangle, &self.route)
+        )
+    }
+
     pub fn has_routes(&self) -> bool {
         !self.route.is_empty()
     }
@@ -214,7 +222,7 @@ pub fn find_block(layout: &Layout, name: &str) -> Result<BlockId> {
         .with_context(|| format!("{name:?} is not the name of a block in the layout"))
 }
 
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 struct Rectangle {
     min: Point,
     max: Point,

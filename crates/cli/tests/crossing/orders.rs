@@ -25,7 +25,7 @@ fn lift_ends_no_other_order_with_its_identifier() {
     let mut network = RunningNetwork::start(&create_line(&[0, 0, 1, 1]), 1);
     let west = Console(&network, 0, 0);
     west.run_text("stop B3 --id 7", 0);
-    for order in ["close B1", "stop B1 --reason other"] {
+    for order in ["close B1", "stop B1 --reason other", "stop B1"] {
         west.run_text(&format!("{order} --id 7"), 0);
         west.run_json("lift 7 --serial 0.0", 3, "refused refused");
         let results = create_dispatcher(&network, 0, 0).lift_restriction(ID, TIMEOUT);
@@ -37,6 +37,20 @@ fn lift_ends_no_other_order_with_its_identifier() {
 
     let mut dispatcher = create_dispatcher(&network, 0, 0);
     let (area, block) = (AreaId(0), BlockId(1));
+    let stop = |blocks| Restriction::StopBlocks { blocks };
+    dispatcher.restrict_blocks(ID, &[NetworkBlock { area, block }], stop, TIMEOUT);
+    let results = dispatcher.lift_restriction(ID, TIMEOUT);
+    assert_eq!(list_statuses(&results), [Applied, Refused]);
+    for (order, id) in [("stop B0 B2", 9), ("stop-all", 10)] {
+        west.run_text(&format!("{order} --id {id}"), 0);
+        west.run_json(format!("lift {id}").as_str(), 0, "applied applied");
+    }
+    for area in ["area-0", "area-1"] {
+        west.run_text(&format!("stop-all --id 8 --area {area}"), 0);
+    }
+    west.run_json("lift 8", 3, "refused refused");
+
+    let mut dispatcher = create_dispatcher(&network, 0, 0);
     let closure = |blocks| Restriction::Closure { blocks };
     for expected in [[Applied, Refused], [Unknown, Refused]] {
         dispatcher.restrict_blocks(ID, &[NetworkBlock { area, block }], closure, TIMEOUT);

@@ -20,7 +20,7 @@ fn path_runs_through_three_areas_and_returns_to_the_first() {
     let expected_m = 7.0 * f64::from(layout.block_length_m(BlockId(0))) - 10.0;
     wait_until("the permission spans all 7 blocks", || {
         train.wait_for_permission_end(Some(7));
-        (train.client).get_permitted_distance_m(|it| it == train.route[0], 10.0) == expected_m
+        (train.client).get_path_distance_m(&train.route[..1], 10.0) == expected_m
     });
     assert_eq!(network.count_held_blocks(0), [4, 1, 2]);
     run_to_ends(&network, std::slice::from_mut(&mut train));
@@ -228,7 +228,7 @@ fn one_thread_serves_many_trains_on_shared_connections() {
         }
         trains.iter().all(|(train, path)| {
             client
-                .get_permitted_blocks(deadline, *train, |it| it == path[0])
+                .get_permitted_blocks(deadline, *train, &path[..1])
                 .len()
                 == 3
         })

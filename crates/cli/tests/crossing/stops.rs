@@ -136,7 +136,7 @@ fn train_that_restarts_with_its_rear_in_a_dead_area_waits_for_that_area() {
     train.assert_permission_limit(None, Duration::from_secs(3));
     network.start_area(0);
     train.wait_for_permission_end(Some(4));
-    let blocks = (train.client).get_permitted_blocks(|it| train.route[..2].contains(&it));
+    let blocks = (train.client).get_permitted_path(&train.route[..2]);
     assert_eq!(blocks[0].held.speed_limit_kmh, Some(speed_kmh));
 }
 

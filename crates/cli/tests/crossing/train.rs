@@ -98,9 +98,7 @@ impl Train {
 
     pub fn list_permitted_segments(&self) -> Vec<NetworkSegment> {
         let occupied = &self.route[self.position.clone()];
-        let blocks = self
-            .client
-            .get_permitted_blocks(|it| occupied.contains(&it));
+        let blocks = self.client.get_permitted_path(occupied);
         Vec::from_iter(blocks.iter().map(|it| (it.area, it.held.segment).into()))
     }
 

@@ -95,14 +95,24 @@ impl TrainClient {
     }
 
     /// Returns [`Client::get_permitted_blocks`](crate::Client::get_permitted_blocks) at the current time.
-    /// `is_occupying` tells whether any part of the train is on a segment. It is asked about the newest
-    /// request's path, and about the segments that adjoin the train in the layout of [`Self::connect`].
+    /// `occupied_segments` are all that any part of the train is on, in any layout of the cluster.
+    pub fn get_permitted_path(&self, occupied_segments: &[SegmentId]) -> &[HeldBlock] {
+        (self.driver.client).get_permitted_blocks(
+            read_monotonic_us(),
+            self.train,
+            occupied_segments,
+        )
+    }
+
+    /// Like [`Self::get_permitted_path`]. `is_occupying` is asked only about the newest request's path,
+    /// and about the segments that adjoin the train in the layout of [`Self::connect`].
+    #[deprecated = "it misses an overrun into a block that a change has added: use get_permitted_path"]
     pub fn get_permitted_blocks(&self, is_occupying: impl Fn(SegmentId) -> bool) -> &[HeldBlock] {
-        let occupied = self.list_occupied_segments(&self.layout, is_occupying);
-        (self.driver.client).get_permitted_blocks(read_monotonic_us(), self.train, &occupied)
+        self.get_permitted_path(&self.list_occupied_segments(&self.layout, is_occupying))
     }
 
     /// Returns [`Client::get_permitted_distance_m`](crate::Client::get_permitted_distance_m) at the current time.
+    /// `layout` is the one from which the train takes its position.
     pub fn get_permitted_distance_m(
         &self,
         layout: &Layout,

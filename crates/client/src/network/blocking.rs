@@ -16,6 +16,7 @@ use super::{
 use crate::blocking::{
     compute_deadline, create_client, create_timeout_error, warn_of_missing_keys,
 };
+use crate::position::list_occupied_segments;
 use crate::{
     Certified, Event, LinkStore, Micros, ReplicaStatus, SessionStatus, Transport, read_monotonic_us,
 };
@@ -314,20 +315,50 @@ impl NetworkTrainClient {
     }
 
     /// Returns [`NetworkClient::get_permitted_blocks`] at the current time.
+    pub fn get_permitted_path(&self, occupied_segments: &[NetworkSegment]) -> Vec<PermittedBlock> {
+        (self.client).get_permitted_blocks(read_monotonic_us(), self.train, occupied_segments)
+    }
+
+    /// Returns [`NetworkClient::get_permitted_distance_m`] at the current time.
+    pub fn get_path_distance_m(
+        &self,
+        occupied_segments: &[NetworkSegment],
+        front_offset_m: f64,
+    ) -> f64 {
+        let now = read_monotonic_us();
+        (self.client).get_permitted_distance_m(now, self.train, occupied_segments, front_offset_m)
+    }
+
+    /// Like [`Self::get_permitted_path`]. `is_occupying` is asked only about the newest request's path,
+    /// and about the segments that adjoin the train in the layouts of [`Self::connect`].
+    #[deprecated = "it misses an overrun into a block that a change has added: use get_permitted_path"]
     pub fn get_permitted_blocks(
         &self,
         is_occupying: impl Fn(NetworkSegment) -> bool,
     ) -> Vec<PermittedBlock> {
-        (self.client).get_permitted_blocks(read_monotonic_us(), self.train, is_occupying)
+        self.get_permitted_path(&self.list_occupied_segments(is_occupying))
     }
 
-    /// Returns [`NetworkClient::get_permitted_distance_m`] at the current time.
+    /// Like [`Self::get_path_distance_m`], with the position as in [`Self::get_permitted_blocks`].
+    #[deprecated = "it misses an overrun into a block that a change has added: use get_path_distance_m"]
     pub fn get_permitted_distance_m(
         &self,
         is_occupying: impl Fn(NetworkSegment) -> bool,
         front_offset_m: f64,
     ) -> f64 {
-        let now = read_monotonic_us();
-        (self.client).get_permitted_distance_m(now, self.train, is_occupying, front_offset_m)
+        self.get_path_distance_m(&self.list_occupied_segments(is_occupying), front_offset_m)
+    }
+
+    fn list_occupied_segments(
+        &self,
+        is_occupying: impl Fn(NetworkSegment) -> bool,
+    ) -> Vec<NetworkSegment> {
+        let network = self.client.get_network();
+        list_occupied_segments(
+            self.get_planner().get_path(),
+            is_occupying,
+            |segment| network.segment_reverse(segment),
+            |segment| network.successors(segment),
+        )
     }
 }

@@ -20,13 +20,13 @@ pub use self::blocking::{NetworkReply, NetworkTrainClient};
 pub use self::config::NetworkServiceConfig;
 pub use self::dispatcher::{
     AreaResult, AreaResults, AreaStatus, NetworkDispatcherClient, TrainOrderResult,
+    append_order_tag, is_same_order,
 };
 pub use self::location::{Holding, is_train_confined};
 pub use self::request::{NetworkClientError, NetworkRequest};
 use self::train::{AreaSession, NetworkTrain};
 use crate::blocking::check_session;
 use crate::distance::compute_distance_m;
-use crate::position::list_occupied_segments;
 use crate::{
     Client, ClientError, DeviceHandle, Event, GroupId, Micros, SessionStatus, Ticket, TrainHandle,
     UsageError,
@@ -337,21 +337,15 @@ impl NetworkClient {
 
     /// Returns the blocks on which `train` may move at `now`, from its rear forward. The train must
     /// brake if there are none, and must obey each block's speed limit and `is_on_sight`.
-    /// `is_occupying` tells whether any part of the train is on a segment.
+    /// `occupied_segments` are all that any part of the train is on, in either direction.
     pub fn get_permitted_blocks(
         &self,
         now: Micros,
         train: NetworkTrainHandle,
-        is_occupying: impl Fn(NetworkSegment) -> bool,
+        occupied_segments: &[NetworkSegment],
     ) -> Vec<PermittedBlock> {
         let train = self.get_train(train);
-        let occupied = list_occupied_segments(
-            train.planner.get_path(),
-            is_occupying,
-            |segment| self.network.segment_reverse(segment),
-            |segment| self.network.successors(segment),
-        );
-        (train.planner).get_permitted_blocks(now, &occupied, |segment, path_ahead| {
+        (train.planner).get_permitted_blocks(now, occupied_segments, |segment, path_ahead| {
             let (area, handle) = (segment.area, train.find_handle(segment.area)?);
             let is_ahead = |segment| {
                 let forward = NetworkSegment { area, segment };
@@ -374,14 +368,14 @@ impl NetworkClient {
         &self,
         now: Micros,
         train: NetworkTrainHandle,
-        is_occupying: impl Fn(NetworkSegment) -> bool,
+        occupied_segments: &[NetworkSegment],
         front_offset_m: f64,
     ) -> f64 {
-        let blocks = self.get_permitted_blocks(now, train, &is_occupying);
+        let blocks = self.get_permitted_blocks(now, train, occupied_segments);
         let segments = blocks.iter().map(|&PermittedBlock { area, held }| {
             let segment = NetworkSegment::from((area, held.segment));
-            let is_occupied =
-                is_occupying(segment) || is_occupying(self.network.segment_reverse(segment));
+            let is_occupied = occupied_segments.contains(&segment)
+                || occupied_segments.contains(&self.network.segment_reverse(segment));
             (&**self.network.area_layout(area), held.segment, is_occupied)
         });
         compute_distance_m(segments, front_offset_m)

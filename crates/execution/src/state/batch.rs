@@ -126,7 +126,7 @@ pub(super) fn run_batch(
             timestamp_ms: header.timestamp_ms,
         };
         drop(run);
-        let is_query = !matches!(command, ClusterCommand::ProposeChange { .. });
+        let is_query = !command.is_proposal();
         let reply = state.execute_cluster_command(&context, &header, command)?;
         let mut run = BatchRun::new(state, &mut executed);
         let refusal = ClusterReply::Refused(ChangeRefusal::TooLarge);
@@ -153,6 +153,7 @@ impl<'a> BatchRun<'a> {
                     batch_time_ms: batch.time_ms,
                     time_ms,
                     report_max_age_ms: state.configuration.parameters.report_max_age_ms,
+                    window_margin_ms: state.compute_window_margin_ms(),
                 },
                 table: &state.table,
                 writer: state.table.begin_writes(),
@@ -342,7 +343,7 @@ impl<'a> BatchRun<'a> {
         dispatcher: DispatcherId,
     ) -> Result<(), ExecutionError> {
         let Some(command) = self.admission.version.decode_command(input.payload) else {
-            if let Ok(command) = ClusterCommand::decode(input.payload) {
+            if let Some(command) = self.admission.version.decode_cluster_command(input.payload) {
                 self.cluster_commands
                     .push((input_index, dispatcher, command));
             }

@@ -81,6 +81,10 @@ impl LogicalClock {
         is_valid.then_some(()).ok_or_else(error)
     }
 
+    pub(super) fn is_last_step(&self, height: u64) -> bool {
+        self.step_heights.last() == Some(&height)
+    }
+
     /// Steps if a correct replica saw the last step's batch one interval before `batch`.
     pub(super) fn advance(&mut self, batch: &Batch) {
         let last_step_height = self.step_heights[self.step_heights.len() - 1];
@@ -128,6 +132,8 @@ pub(super) struct Timestamps<'a> {
     pub(super) time_ms: u64,
     /// In logical time.
     pub(super) report_max_age_ms: u64,
+    /// How much earlier than the rules state a proposal can expire.
+    pub(super) window_margin_ms: u64,
 }
 
 impl Timestamps<'_> {
@@ -160,7 +166,8 @@ impl Timestamps<'_> {
         dispatcher: DispatcherId,
         input: &InputHeader,
     ) -> CommandHeader {
-        let offset_ms = i128::from(self.batch_time_ms) - i128::from(self.time_ms + MAX_LEAD_MS);
+        let offset_ms = i128::from(self.batch_time_ms)
+            - i128::from(self.time_ms + MAX_LEAD_MS + self.window_margin_ms);
         CommandHeader {
             session: DispatcherSession {
                 dispatcher,

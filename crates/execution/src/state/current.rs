@@ -167,6 +167,15 @@ impl CurrentState {
         });
     }
 
+    /// Returns how much earlier than the rules' `confirmation_window_ms` a proposal expires.
+    pub(super) fn compute_window_margin_ms(&self) -> u64 {
+        let window_ms = (self.configurations.current().parameters).confirmation_window_ms;
+        match self.version {
+            RulesVersion::V4 => 0,
+            RulesVersion::V5 => vumara_change::compute_window_margin_ms(window_ms),
+        }
+    }
+
     /// Executes the child of the last batch.
     pub(super) fn execute_batch(&mut self, batch: &Batch) -> Result<ExecutedBatch, ExecutionError> {
         if batch.is_version_1() {
@@ -179,7 +188,11 @@ impl CurrentState {
         self.authority.begin_batch(time_ms);
         (self.monitor.iter_mut()).for_each(|monitor| monitor.begin_batch(time_ms));
         (self.watcher).call_watcher(|watcher| watcher.begin_batch(time_ms));
-        if let Some(dated_before_ms) = self.configurations.begin_batch(batch, time_ms, window_ms) {
+        let margin_ms = self.compute_window_margin_ms();
+        let real_date_ms = (self.configurations).begin_batch(batch, time_ms, window_ms, margin_ms);
+        let logical_date_ms = (time_ms.checked_sub(window_ms - margin_ms))
+            .filter(|_| margin_ms > 0 && self.clock.is_last_step(batch.id().height));
+        if let Some(dated_before_ms) = real_date_ms.max(logical_date_ms) {
             self.authority.expire_commands(dated_before_ms);
         }
         let executed = batch::run_batch(self, batch.id(), batch.inputs().decode_array()?)?;

@@ -3,12 +3,13 @@
 use super::CurrentState;
 use super::clock::convert_to_logical_time;
 use super::current::list_retired_flags;
+use super::rules_version::RulesVersion;
 use crate::{ExecutionError, Implementation};
 use vumara_authority::Restriction::{Closure, SpeedLimit, StopBlocks};
-use vumara_authority::{BlockId, CommandHeader, Snapshot};
+use vumara_authority::{BlockId, CommandHeader, Recovery, RestrictionRecord, Snapshot};
 use vumara_change::{
-    Change, ChangeRefusal, ClusterCommand, ClusterReply, CommandContext, DEVICE_PAGE_LENGTH,
-    DeviceSummary, Transition,
+    Change, ChangeChecks, ChangeRefusal, ClusterCommand, ClusterReply, CommandContext,
+    DEVICE_PAGE_LENGTH, DeviceSummary, Transition,
 };
 use vumara_protocol::DeviceId;
 
@@ -19,24 +20,25 @@ impl CurrentState {
         header: &CommandHeader,
         command: ClusterCommand,
     ) -> Result<ClusterReply, ExecutionError> {
+        let window_ms =
+            self.configuration.parameters.confirmation_window_ms - self.compute_window_margin_ms();
         let (configurations, batch) = (&mut self.configurations, self.last_batch);
+        let (command, checks) = command.split_checks();
         Ok(match command {
             ClusterCommand::ProposeChange {
                 byte_count,
                 offset,
                 bytes,
-            } => {
-                match configurations.add_part(
-                    context,
-                    self.configuration.parameters.confirmation_window_ms,
-                    byte_count,
-                    offset,
-                    &bytes,
-                ) {
-                    Ok(transition) => self.apply_transition(transition)?,
-                    Err(reply) => *reply,
-                }
             }
+            | ClusterCommand::ProposeCheckedChange {
+                byte_count,
+                offset,
+                bytes,
+                ..
+            } => match configurations.add_part(context, window_ms, byte_count, offset, &bytes) {
+                Ok(transition) => self.apply_transition(transition, checks)?,
+                Err(reply) => *reply,
+            },
             ClusterCommand::ShowConfiguration => configurations.show_configuration(batch),
             ClusterCommand::ReadChange { number, offset } => {
                 configurations.read_change(number, offset)
@@ -46,13 +48,25 @@ impl CurrentState {
         })
     }
 
-    fn apply_transition(&mut self, transition: Transition) -> Result<ClusterReply, ExecutionError> {
+    fn apply_transition(
+        &mut self,
+        transition: Transition,
+        checks: ChangeChecks,
+    ) -> Result<ClusterReply, ExecutionError> {
         let replica = transition.change().amendment.replica.as_ref();
         let name = replica.and_then(|replica| replica.implementation.as_deref());
         if name.is_some_and(|name| Implementation::find(name).is_err()) {
             return Ok(ClusterReply::Refused(ChangeRefusal::InvalidReplica));
         }
-        if let Err(refusal) = self.check_removed_track(transition.change()) {
+        let change = transition.change();
+        if !checks.has_fence_record && self.version != RulesVersion::V4 && self.raises_fence(change)
+        {
+            // Consoles of 0.4.0 can decode this refusal.
+            return Ok(ClusterReply::Refused(ChangeRefusal::InvalidParameters));
+        }
+        if let Err(refusal) = (self.check_removed_track(change))
+            .and_then(|()| self.check_seen_restrictions(change, checks))
+        {
             return Ok(ClusterReply::Refused(refusal));
         }
         let next = convert_to_logical_time(transition.configuration());
@@ -91,12 +105,42 @@ impl CurrentState {
                 && (successions.binary_search_by_key(*block, |it| it.retired)).is_err()
         };
         for record in &snapshot.restrictions {
-            if let Closure { blocks } | StopBlocks { blocks } | SpeedLimit { blocks, .. } =
-                &record.restriction
-                && let Some(&block) = blocks.iter().find(lacks_succession)
-            {
+            if let Some(&block) = get_restricted_blocks(record).iter().find(lacks_succession) {
                 let id = record.id;
                 return Err(ChangeRefusal::RemovedTrackRestricted { id, block });
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether a recovery needs a longer fence after `change` than after any earlier one.
+    fn raises_fence(&self, change: &Change) -> bool {
+        let fence_ms = Recovery::compute_fence_duration_ms(&change.amendment.parameters);
+        (self.configurations.iter_parameters())
+            .all(|it| Recovery::compute_fence_duration_ms(it) < fence_ms)
+    }
+
+    /// A restriction does not pass from removed track to added track, so the confirming dispatcher
+    /// must have seen each one that ends.
+    fn check_seen_restrictions(
+        &self,
+        change: &Change,
+        checks: ChangeChecks,
+    ) -> Result<(), ChangeRefusal> {
+        let Some(next_number) = checks.next_serial_number else {
+            return Ok(());
+        };
+        let successions = &change.layout.successions;
+        let is_removed = |block: &&BlockId| {
+            (successions.binary_search_by_key(*block, |it| it.retired))
+                .is_ok_and(|index| !successions[index].is_complete)
+        };
+        for record in &self.authority.export_snapshot().restrictions {
+            if record.creation.serial.number >= next_number
+                && let Some(&block) = get_restricted_blocks(record).iter().find(is_removed)
+            {
+                let id = record.id;
+                return Err(ChangeRefusal::UnseenRestriction { id, block });
             }
         }
         Ok(())
@@ -134,5 +178,12 @@ impl CurrentState {
             .collect(),
             next_device: devices.next(),
         }
+    }
+}
+
+fn get_restricted_blocks(record: &RestrictionRecord) -> &[BlockId] {
+    match &record.restriction {
+        Closure { blocks } | StopBlocks { blocks } | SpeedLimit { blocks, .. } => blocks,
+        _ => &[],
     }
 }

@@ -5,6 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vumara_authority::{
     Authority, Command, Configuration, Encoding, Request, SafetyMonitor, Snapshot,
 };
+use vumara_change::ClusterCommand;
 use vumara_migration::version_4;
 
 /// Also the version of the state's encoding.
@@ -50,6 +51,11 @@ impl RulesVersion {
     pub(super) fn decode_command(self, payload: &[u8]) -> Option<Command> {
         (self != Self::V4 || version_4::knows_command(payload))
             .then(|| Command::decode(payload).ok())?
+    }
+
+    pub(super) fn decode_cluster_command(self, payload: &[u8]) -> Option<ClusterCommand> {
+        let is_new = |it: &_| matches!(it, ClusterCommand::ProposeCheckedChange { .. });
+        (ClusterCommand::decode(payload).ok()).filter(|it| self != Self::V4 || !is_new(it))
     }
 
     pub(super) fn encode_snapshot(self, snapshot: &Snapshot, output: &mut Vec<u8>) {

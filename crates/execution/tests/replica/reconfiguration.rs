@@ -12,7 +12,7 @@ use vumara_authority::{
     TrainReply,
 };
 use vumara_change::{
-    Amendment, Change, ChangeRefusal, ClusterCommand, ClusterReply, ReplicaChange,
+    Amendment, Change, ChangeChecks, ChangeRefusal, ClusterCommand, ClusterReply, ReplicaChange,
     StoredClusterCommand, TrackState,
 };
 use vumara_consensus::ExecutionEvent;
@@ -29,6 +29,8 @@ use vumara_protocol::{
 pub struct Fixture {
     pub replica: Replica,
     sequences: BTreeMap<u32, u32>,
+    /// Those of its proposals in batches of version 5.
+    checks: ChangeChecks,
 }
 
 impl Fixture {
@@ -41,6 +43,10 @@ impl Fixture {
         Self {
             replica: replica.populate(),
             sequences: BTreeMap::new(),
+            checks: ChangeChecks {
+                next_serial_number: None,
+                has_fence_record: true,
+            },
         }
     }
 
@@ -119,7 +125,10 @@ impl Fixture {
 
     /// Returns the commands that propose `change` in the encoding of the fixture's version.
     fn split_change(&self, change: &Change) -> Vec<ClusterCommand> {
-        if self.replica.batch_version >= V4 {
+        if self.replica.batch_version >= V5 {
+            let commands = ClusterCommand::split_change(change).into_iter();
+            return commands.map(|it| it.with_checks(self.checks)).collect();
+        } else if self.replica.batch_version == V4 {
             return ClusterCommand::split_change(change);
         }
         let layout = &change.layout;
@@ -858,6 +867,59 @@ fn an_addition_needs_a_succession_for_each_restricted_removed_block() {
         }
         fixture.apply_change(&prepare_addition(&fixture, removals.to_vec()));
     }
+}
+
+#[test]
+fn a_change_is_refused_if_it_ends_a_restriction_that_its_console_has_not_seen() {
+    let mut fixture = Fixture::start(Implementation::find("tables").unwrap());
+    let (retired, blocks) = (BlockId(7), vec![BlockId(7)]);
+    fixture.impose_restriction(
+        1,
+        Restriction::Closure {
+            blocks: blocks.clone(),
+        },
+    );
+    fixture.impose_restriction(2, Restriction::StopBlocks { blocks });
+    fixture.impose_restriction(
+        3,
+        Restriction::StopBlocks {
+            blocks: vec![BlockId(2)],
+        },
+    );
+    let mut layout = prepare_addition(&fixture, Vec::new()).layout;
+    layout.retired_blocks.insert(retired);
+    layout.successions.push(Succession {
+        retired,
+        successors: Vec::new(),
+        is_complete: false,
+    });
+    let change = fixture.prepare_change(layout, |_| {});
+    fixture.checks.next_serial_number = Some(1);
+    let (id, block) = (RestrictionId(2), retired);
+    assert_eq!(
+        fixture.confirm_change(&change),
+        ClusterReply::Refused(ChangeRefusal::UnseenRestriction { id, block })
+    );
+    fixture.checks.next_serial_number = Some(2);
+    fixture.apply_change(&change);
+}
+
+#[test]
+fn a_longer_fence_than_ever_before_needs_a_record() {
+    let mut fixture = Fixture::start(Implementation::find("tables").unwrap());
+    let prepare_wait = |fixture: &Fixture, removal_wait_ms| {
+        fixture.prepare_change(LayoutChange::default(), |it| {
+            it.parameters.removal_wait_ms = removal_wait_ms
+        })
+    };
+    fixture.apply_change(&prepare_wait(&fixture, 200_000));
+    fixture.checks = ChangeChecks::default();
+    fixture.apply_change(&prepare_wait(&fixture, 150_000));
+    fixture.apply_change(&prepare_wait(&fixture, 200_000));
+    assert_eq!(
+        fixture.confirm_change(&prepare_wait(&fixture, 200_001)),
+        ClusterReply::Refused(ChangeRefusal::InvalidParameters)
+    );
 }
 
 #[test]

@@ -10,8 +10,15 @@ use vumara_authority::{
     RestrictionId, TrainId,
 };
 
-/// The real time by which a confirmation may exceed a window of at most 60 s.
-const MAX_CONFIRMATION_EXCESS_MS: u64 = 6_000;
+/// The real time by which the end of a window of at most 60 s is uncertain.
+const MAX_WINDOW_UNCERTAINTY_MS: u64 = 6_000;
+
+/// Returns the least and the most real time for which a proposal is live under `window_ms` (rule 19).
+fn compute_window_bounds_ms(window_ms: u64) -> (u64, u64) {
+    let uncertainty_ms = MAX_WINDOW_UNCERTAINTY_MS + window_ms.saturating_sub(60_000).div_ceil(64);
+    let min_ms = (window_ms.saturating_sub(uncertainty_ms)).max(window_ms.min(10_000));
+    (min_ms, min_ms + uncertainty_ms)
+}
 
 /// Follows the commands in order.
 pub(super) struct ProposalTracker<'a> {
@@ -103,7 +110,7 @@ impl<'a> ProposalTracker<'a> {
         let end_us = batches.get_latest_decision_us(height);
         step.reference_height < step.window.from.height
             && batches.get_max_elapsed_ms(step.reference_height + 1, height)
-                <= window_ms.min(MAX_DATED_AGE_MS)
+                <= compute_window_bounds_ms(window_ms).0.min(MAX_DATED_AGE_MS)
             && (header.iter_parameters(step.reference_height..=height))
                 .all(|it| it.confirmation_window_ms == window_ms)
             && (options
@@ -121,8 +128,7 @@ impl<'a> ProposalTracker<'a> {
         let window_ms = (header
             .iter_parameters(proposal.window.from.height..=step.window.from.height))
         .fold(0, |max_ms, it| it.confirmation_window_ms.max(max_ms));
-        let limit_ms =
-            window_ms + MAX_CONFIRMATION_EXCESS_MS + window_ms.saturating_sub(60_000) / 64;
+        let (_, limit_ms) = compute_window_bounds_ms(window_ms);
         let proposed_us = batches.get_latest_decision_us(proposal.window.to.height);
         step.earliest_sent_us > proposed_us.saturating_add(limit_ms * 1000)
     }

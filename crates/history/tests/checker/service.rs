@@ -5,7 +5,7 @@ use std::sync::Arc;
 use vumara_authority::{
     Configuration, Controllers, DispatcherId, Encoding, Layout, Parameters, RestrictionId,
 };
-use vumara_change::{Amendment, Change, ClusterCommand, Link};
+use vumara_change::{Amendment, Change, ChangeChecks, ClusterCommand, Link};
 use vumara_execution::{Implementation, StateMachine, create_genesis};
 use vumara_history::{
     CheckOptions, CheckReport, Header, History, Recorder, Recovery, check_history,
@@ -259,7 +259,14 @@ impl Service {
             roles: Default::default(),
             upgrade: None,
         };
-        let payload = ClusterCommand::split_change(&change)[0].encode();
+        let checks = ChangeChecks {
+            next_serial_number: None,
+            has_fence_record: true,
+        };
+        let payload = (ClusterCommand::split_change(&change)
+            .remove(0)
+            .with_checks(checks))
+        .encode();
         let inputs = (0..self.header.roster.dispatcher_count).filter_map(|index| {
             let device = (self.header.roster).get_device_id(DeviceClass::Dispatcher(index))?;
             let (generation, session) = self.machine.get_session(device)?;

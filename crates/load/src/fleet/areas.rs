@@ -385,9 +385,11 @@ impl AreaClients {
         occupied_segments: &[SegmentId],
     ) -> Vec<HeldBlock> {
         let merged = &self.setup.merged;
-        let is_occupying = |segment| occupied_segments.contains(&merged.to_merged_segment(segment));
+        let occupied: SmallVec<[_; 8]> = (occupied_segments.iter())
+            .map(|&it| merged.to_network_segment(it))
+            .collect();
         let blocks =
-            (self.client).get_permitted_blocks(now, NetworkTrainHandle(train.0), is_occupying);
+            (self.client).get_permitted_blocks(now, NetworkTrainHandle(train.0), &occupied);
         Vec::from_iter(blocks.iter().map(|it| HeldBlock {
             segment: merged.to_merged_segment((it.area, it.held.segment).into()),
             ..it.held

@@ -42,15 +42,3 @@ fn one_stolen_key_does_not_complete_an_abandoned_manifest() {
     let epoch = fixture.follow_statements("a").epoch;
     assert!(epoch == 0, "the abandoned manifest is valid");
 }
-
-#[test]
-#[should_panic(expected = "the fence is too short")]
-fn the_fence_covers_a_raise_that_consoles_of_an_earlier_release_applied_without_a_record() {
-    let fixture = Fixture::create();
-    let required_ms = Recovery::compute_fence_duration_ms(&fixture.publish_raise().parameters);
-    let report = fixture.recover_lagging("lagging", &fixture.cluster.config);
-    assert!(
-        report.fence_duration_ms >= required_ms,
-        "the fence is too short"
-    );
-}

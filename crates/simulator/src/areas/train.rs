@@ -76,8 +76,12 @@ impl Train {
         process: &DeviceProcess,
     ) -> Vec<NetworkSegment> {
         let client = &process.client;
-        let is_occupying = |it| (self.positions).contains(&get_position(client.get_network(), it));
-        let blocks = client.get_permitted_blocks(now, HANDLE, is_occupying);
+        let get_occupied_segment = |&position: &u32| {
+            let leg = self.legs[position as usize];
+            get_segment(client.get_network(), position, leg, true)
+        };
+        let occupied = Vec::from_iter(self.positions.iter().map(get_occupied_segment));
+        let blocks = client.get_permitted_blocks(now, HANDLE, &occupied);
         Vec::from_iter(blocks.iter().map(|it| (it.area, it.held.segment).into()))
     }
 

@@ -12,7 +12,7 @@ use vumara_protocol::{
     REPORT_CLEAR_AFTER_OCCUPIED, REPORT_STATE_MASK,
 };
 
-/// What a window may be extended by: 2 s for the lead of logical time, 1 s between two samples of
+/// What a window of up to 10 s may be extended by: 2 s for the lead of logical time, 1 s between two samples of
 /// a clock, and 3 s until an owner states a stall.
 const MAX_WINDOW_EXTENSION_US: Micros = 6 * SECOND;
 
@@ -88,7 +88,7 @@ fn is_confirmation(input: &Input, answer: &Answer) -> bool {
             ClusterReply::decode(decision)
         ),
         (
-            Ok(ClusterCommand::ProposeChange { .. }),
+            Ok(ClusterCommand::ProposeChange { .. } | ClusterCommand::ProposeCheckedChange { .. }),
             Ok(ClusterReply::Pending { .. } | ClusterReply::Current { .. })
         )
     )
@@ -96,7 +96,8 @@ fn is_confirmation(input: &Input, answer: &Answer) -> bool {
 
 impl World {
     fn check_confirmations(&mut self, oracle: &TimeOracle, answers: &[Answer]) {
-        let max_age_us = self.config.confirmation_window_ms * MILLISECOND + MAX_WINDOW_EXTENSION_US;
+        let window_us = self.config.confirmation_window_ms * MILLISECOND;
+        let max_age_us = window_us.max(window_us.min(10 * SECOND) + MAX_WINDOW_EXTENSION_US);
         for answer in answers {
             if let Some(&arrived_at) = oracle.arrival_times.get(&answer.input_digest)
                 && let Some((input, _)) = oracle.inputs.get(&answer.input_digest)

@@ -1,4 +1,4 @@
-//! Expected failure: the steps of `change confirm` in two areas, interleaved in one thread.
+//! The steps of `change confirm` in two areas, interleaved in one thread.
 
 #[path = "../../../../client/tests/support/replicas.rs"]
 mod replicas;
@@ -31,9 +31,8 @@ fn create_layout(directory: &Path, numbers: &[u32]) -> Layout {
     Layout::load(&file).unwrap()
 }
 
-#[test]
-#[should_panic(expected = "both areas have added block B2")]
-fn two_areas_that_confirm_at_once_do_not_both_add_the_same_track() {
+/// Two areas add block B2 at once. Returns how many of the two copies no stop covers.
+fn count_usable_copies(is_console_killed: bool) -> usize {
     let directory = tempfile::tempdir().unwrap();
     let parameters = Parameters {
         confirmation_window_ms: 3_600_000,
@@ -63,7 +62,7 @@ fn two_areas_that_confirm_at_once_do_not_both_add_the_same_track() {
         neighbour_layout: Vec::new(),
     };
 
-    let mut applied_count = 0;
+    let mut usable_count = 0;
     for dispatcher in 0..2 {
         let console_arguments = ConsoleArguments {
             dispatcher: Some(dispatcher),
@@ -78,21 +77,43 @@ fn two_areas_that_confirm_at_once_do_not_both_add_the_same_track() {
         for (cluster, change) in accepted {
             let mut config = cluster.config.clone();
             let mut console = console_arguments.connect(&mut config).unwrap();
-            let status = confirm_change(&mut console, &mut config, change).unwrap();
-            applied_count += usize::from(status == Status::Applied);
+            let status = confirm_change(&mut console, &mut config, change, Default::default());
+            if status.unwrap() != Status::Applied {
+                continue;
+            }
+            let result = (!is_console_killed).then(|| {
+                arguments.check_applied_change(&mut console, &config, change, &console_arguments)
+            });
+            let query = Command::ShowBlock { block: BlockId(1) };
+            let reply = console
+                .client
+                .send_command_once(&query, console.timeout)
+                .unwrap()
+                .reply;
+            let is_stopped = matches!(
+                reply,
+                CommandReply::Block {
+                    is_stopped: true,
+                    ..
+                }
+            );
+            usable_count += usize::from(!is_stopped);
+            if let Some(Err(error)) = result {
+                let text = format!("{error:#}");
+                assert!(text.contains(r#"block "B2" is in areas"#), "{text}");
+            }
         }
     }
-    if applied_count == 2 {
-        let config = &areas[0].0.config;
-        let layout = ClusterConfig::load(&config.path)
-            .unwrap()
-            .load_layout()
-            .unwrap();
-        let error = arguments.check_layout(config, layout, 0).unwrap_err();
-        assert!(
-            format!("{error:#}").contains(r#"block "B2" is in areas"#),
-            "{error:#}"
-        );
-    }
-    assert!(applied_count < 2, "both areas have added block B2");
+    usable_count
+}
+
+#[test]
+fn two_areas_that_confirm_the_same_track_at_once_can_use_only_one_copy() {
+    assert_eq!(count_usable_copies(false), 1);
+}
+
+#[test]
+#[should_panic(expected = "both areas can use block B2")]
+fn two_areas_can_use_only_one_copy_if_a_console_dies_after_its_confirmation() {
+    assert!(count_usable_copies(true) < 2, "both areas can use block B2");
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use vumara_authority::RestrictionId;
-use vumara_client::AreaStatus;
+use vumara_client::{AreaStatus, append_order_tag, is_same_order};
 
 use super::NetworkOrder;
 use super::area::AreaTask;
@@ -19,6 +19,25 @@ pub fn list_ids_without_area(action: &Action) -> Vec<RestrictionId> {
     let lacks_area = |index: usize| serials.get(index).is_none_or(|it| it.area.is_none());
     let indexes = (0..ids.len()).filter(|&index| lacks_area(index));
     indexes.map(|index| RestrictionId(ids[index])).collect()
+}
+
+/// Tags the reason of `action` if it imposes restrictions in several of the areas of `tasks`.
+pub fn tag_order(action: &mut Action, tasks: &[AreaTask<'_>]) {
+    let is_concerned = |task: &&AreaTask<'_>| {
+        (task.selection.as_ref()).is_none_or(|it| it.matches.contains(&true))
+    };
+    let areas = Vec::from_iter(
+        tasks
+            .iter()
+            .filter(is_concerned)
+            .map(|it| &it.report.entry.name),
+    );
+    let selectors = action.to_selection().map(|it| it.format_selectors());
+    if let Some(options) = action.get_options_mut().filter(|_| areas.len() > 1) {
+        let reason = options.reason.as_deref().unwrap_or_default();
+        let description = format!("{areas:?} {selectors:?}");
+        options.reason = Some(append_order_tag(reason, description.as_bytes()));
+    }
 }
 
 impl AreaTask<'_> {
@@ -38,17 +57,16 @@ impl AreaTask<'_> {
     }
 }
 
-/// Returns the cause, unless all areas have answered, and the restrictions with one identifier have
-/// one kind and reason. Each area's report then has the commands that lift its restrictions.
+/// Returns the cause, unless all areas have answered, and the restrictions with one identifier are
+/// parts of one order. Each area's report then has the commands that lift its restrictions.
 pub fn refuse_if_ambiguous(tasks: &mut [AreaTask<'_>]) -> Option<String> {
     let mut orders = BTreeMap::new();
     let mut candidates = tasks.iter().flat_map(|it| &it.report.lift_candidates);
     let conflict = candidates.find(|it| {
-        let order = (it.summary.kind, &it.reason);
-        *orders.entry(it.summary.id).or_insert(order) != order
+        (orders.insert(it.summary.id, *it)).is_some_and(|other| !is_same_order(it, other))
     });
     let cause = match conflict {
-        Some(it) => format!("identifier {} names different orders", it.summary.id.0),
+        Some(it) => format!("identifier {} may name different orders", it.summary.id.0),
         None if tasks.iter().any(|it| it.report.error.is_some()) => {
             "an area that did not answer may have the order that you mean".to_owned()
         }

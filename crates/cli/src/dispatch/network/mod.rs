@@ -69,6 +69,7 @@ pub fn run(
         let selection = selections[files.index].take();
         AreaTask::new(files, selection)
     }));
+    lift::tag_order(&mut action, &tasks);
     let mut selector_errors = selection.map_or_else(Vec::new, |it| it.list_errors());
     // With `--area`, a selector of another area is no error, so that one command line serves all.
     let stored_matches =

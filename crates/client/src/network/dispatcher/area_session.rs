@@ -139,10 +139,12 @@ impl<'a> AreaSession<'a> {
         &mut self,
         id: RestrictionId,
         restriction: &Restriction,
+        reason: &str,
     ) -> Result<AreaResult, ClientError> {
-        let result = self.send_command(&Command::Impose {
+        let result = self.send_command(&Command::ImposeWithReason {
             id,
             restriction: restriction.clone(),
+            reason: reason.to_owned(),
         })?;
         if result.get_reply() != Some(&CommandReply::Refused(CommandRefusal::IdentifierInUse)) {
             return Ok(result);
@@ -158,8 +160,9 @@ impl<'a> AreaSession<'a> {
         &mut self,
         id: RestrictionId,
         train: TrainId,
+        reason: &str,
     ) -> Result<AreaResult, ClientError> {
-        let result = self.impose(id, &Restriction::StopTrain { train })?;
+        let result = self.impose(id, &Restriction::StopTrain { train }, reason)?;
         Ok(self.add_train_state(result, train))
     }
 

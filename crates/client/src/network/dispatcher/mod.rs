@@ -1,6 +1,7 @@
 //! The blocking client for one dispatcher of a network.
 
 mod area_session;
+mod order_tag;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
@@ -9,13 +10,15 @@ use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
 use vumara_authority::{
-    BlockId, Command, CommandReply, Restriction, RestrictionId, RestrictionKind, TrainId,
-    TrainStatus,
+    BlockId, Command, CommandReply, Restriction, RestrictionDetails, RestrictionId,
+    RestrictionKind, TrainId, TrainStatus,
 };
 use vumara_layout::{AreaId, NetworkBlock};
 
 use self::area_session::AreaSession;
 pub use self::area_session::{AreaResult, AreaStatus};
+use self::order_tag::has_order_tag;
+pub use self::order_tag::{append_order_tag, is_same_order};
 use super::location::{Holding, is_train_confined};
 use super::{NetworkKeys, NetworkServiceConfig};
 use crate::{ClientError, DispatcherClient, Micros, read_monotonic_us};
@@ -55,6 +58,23 @@ impl Call {
     }
 }
 
+/// What identifies the parts of an order.
+#[derive(Clone)]
+struct OrderParts {
+    kind: RestrictionKind,
+    reason: String,
+    /// Those that are known to have a part. In another, only a tag in `reason` proves one.
+    areas: BTreeSet<AreaId>,
+}
+
+impl OrderParts {
+    fn contains(&self, area: AreaId, entry: &RestrictionDetails) -> bool {
+        entry.summary.kind == self.kind
+            && (self.areas.contains(&area)
+                || (entry.reason == self.reason && has_order_tag(&self.reason)))
+    }
+}
+
 /// One dispatcher, with a session in each area that an order has addressed.
 ///
 /// A call serves each area on its own thread, so an unreachable one delays only the call's return.
@@ -68,8 +88,8 @@ pub struct NetworkDispatcherClient {
     keys: NetworkKeys,
     /// By area.
     clients: Vec<Option<DispatcherClient>>,
-    /// The kind of this client's newest order with each identifier, until that is lifted.
-    order_kinds: BTreeMap<RestrictionId, RestrictionKind>,
+    /// This client's newest order with each identifier, until that is lifted.
+    orders: BTreeMap<RestrictionId, OrderParts>,
 }
 
 impl NetworkDispatcherClient {
@@ -79,7 +99,7 @@ impl NetworkDispatcherClient {
             clients: config.services.iter().map(|_| None).collect(),
             config: config.clone(),
             keys,
-            order_kinds: BTreeMap::new(),
+            orders: BTreeMap::new(),
         }
     }
 
@@ -102,8 +122,6 @@ impl NetworkDispatcherClient {
     }
 
     /// Imposes `create_restriction` of each area's part of `blocks`, of which an area takes up to 4,096.
-    ///
-    /// A train whose front has left an area, and that has no contact with it, misses that area's part.
     pub fn restrict_blocks(
         &mut self,
         id: RestrictionId,
@@ -135,10 +153,11 @@ impl NetworkDispatcherClient {
         timeout: Duration,
     ) -> TrainOrderResult {
         let call = Call::start(timeout, true);
+        let reason = self.create_train_reason(train);
         let areas = self.run_in_areas(self.config.network.area_ids(), call, |_, session| {
-            session.stop_train(id, train)
+            session.stop_train(id, train, &reason)
         });
-        self.summarize_train_order(id, areas)
+        self.summarize_train_order(id, reason, areas)
     }
 
     /// Begins the removal of `train` wherever this dispatcher has full authority. As a guest it
@@ -149,8 +168,9 @@ impl NetworkDispatcherClient {
         train: TrainId,
         timeout: Duration,
     ) -> TrainOrderResult {
+        let reason = self.create_train_reason(train);
         let stop_as_guest = |_, session: &mut AreaSession<'_>| {
-            let mut stop = session.stop_train(stop_id, train)?;
+            let mut stop = session.stop_train(stop_id, train, &reason)?;
             if (stop.train.as_ref()).is_none_or(|it| !it.record.path.is_empty()) {
                 stop.status = stop.status.max(AreaStatus::NotAuthorized);
             }
@@ -176,24 +196,23 @@ impl NetworkDispatcherClient {
             let skipped = Vec::from_iter(skipped.map(|it| *it.0));
             areas.extend(self.run_in_areas(skipped, call, stop_as_guest));
         }
-        self.summarize_train_order(stop_id, areas)
+        self.summarize_train_order(stop_id, reason, areas)
     }
 
     /// Lifts the restriction `id` in every area for which this dispatcher has keys, and that has it.
     ///
     /// Areas can use one identifier for different orders. If this client has imposed one with `id`,
-    /// only restrictions of that kind are lifted. Otherwise all areas must answer, and their
-    /// restrictions must have one kind and reason. Any other is [`AreaStatus::Refused`], and is the
+    /// only that order is lifted. Otherwise all areas must answer, and their restrictions must be
+    /// [parts of one order](is_same_order). Any other is [`AreaStatus::Refused`], and is the
     /// first entry of its `answer`, with the serial for a [`Command::WithSerial`].
     pub fn lift_restriction(&mut self, id: RestrictionId, timeout: Duration) -> AreaResults {
         let call = Call::start(timeout, false);
         let (mut areas, mut results) = (Vec::from_iter(self.keys.keys().copied()), BTreeMap::new());
-        let mut kind = self.order_kinds.get(&id).copied();
-        if kind.is_none() {
+        let mut order = self.orders.get(&id).cloned();
+        if order.is_none() {
             results = self.run_in_areas(areas.clone(), call, |_, it| it.find_restriction(id));
-            let entries = results.values().filter_map(AreaResult::get_first_entry);
-            let orders = Vec::from_iter(entries.map(|it| (it.summary.kind, &it.reason)));
-            if orders.iter().any(|it| *it != orders[0])
+            let entries = Vec::from_iter(results.values().filter_map(AreaResult::get_first_entry));
+            if entries.windows(2).any(|it| !is_same_order(it[0], it[1]))
                 || results.values().any(|it| it.status > AreaStatus::Applied)
             {
                 for result in (results.values_mut()).filter(|it| it.status == AreaStatus::Applied) {
@@ -201,13 +220,17 @@ impl NetworkDispatcherClient {
                 }
                 return results;
             }
-            kind = orders.first().map(|it| it.0);
             areas.retain(|area| results[area].status == AreaStatus::Applied);
+            order = entries.first().map(|it| OrderParts {
+                kind: it.summary.kind,
+                reason: it.reason.clone(),
+                areas: areas.iter().copied().collect(),
+            });
         }
-        results.extend(self.run_in_areas(areas, call, |_, session| {
+        results.extend(self.run_in_areas(areas, call, |area, session| {
             let stored = session.find_restriction(id)?;
             match stored.get_first_entry() {
-                Some(it) if Some(it.summary.kind) == kind => {
+                Some(entry) if order.as_ref().is_some_and(|it| it.contains(area, entry)) => {
                     session.send_command(&Command::Lift { id })
                 }
                 Some(_) => Ok(stored.with_status(AreaStatus::Refused)),
@@ -215,7 +238,7 @@ impl NetworkDispatcherClient {
             }
         }));
         if results.values().all(|it| it.status <= AreaStatus::Applied) {
-            self.order_kinds.remove(&id);
+            self.orders.remove(&id);
         }
         results
     }
@@ -227,20 +250,56 @@ impl NetworkDispatcherClient {
         timeout: Duration,
     ) -> AreaResults {
         let call = Call::start(timeout, restrictions.values().all(is_stop));
+        let reason = self.create_reason(restrictions);
         let results = self.run_in_areas(restrictions.keys().copied(), call, |area, session| {
-            session.impose(id, &restrictions[&area])
+            session.impose(id, &restrictions[&area], &reason)
         });
-        self.record_order(id, &results);
+        self.record_order(id, reason, &results);
         results
     }
 
-    fn record_order(&mut self, id: RestrictionId, results: &AreaResults) {
-        for reply in results.values().filter_map(AreaResult::get_reply) {
-            if let CommandReply::Imposed(summary) | CommandReply::Restriction { summary, .. } =
-                reply
-            {
-                self.order_kinds.insert(id, summary.kind);
+    /// Returns the tag of an order for several areas, and otherwise an empty reason.
+    fn create_reason(&self, restrictions: &BTreeMap<AreaId, Restriction>) -> String {
+        if restrictions.len() < 2 {
+            return String::new();
+        }
+        let get_cluster_id =
+            |area: &AreaId| Some(self.config.services.get(area.index())?.cluster.id.0);
+        let parts = BTreeMap::from_iter(restrictions.iter().map(|it| (get_cluster_id(it.0), it.1)));
+        append_order_tag(
+            "",
+            &borsh::to_vec(&parts).expect("a vector accepts all bytes"),
+        )
+    }
+
+    fn create_train_reason(&self, train: TrainId) -> String {
+        let areas = self.config.network.area_ids();
+        self.create_reason(
+            &areas
+                .map(|it| (it, Restriction::StopTrain { train }))
+                .collect(),
+        )
+    }
+
+    fn record_order(&mut self, id: RestrictionId, reason: String, results: &AreaResults) {
+        let kinds = BTreeMap::from_iter(results.iter().filter_map(|(&area, result)| {
+            match result.get_reply()? {
+                CommandReply::Imposed(summary)
+                | CommandReply::PartlyImposed { summary, .. }
+                | CommandReply::Restriction { summary, .. } => Some((area, summary.kind)),
+                _ => None,
             }
+        }));
+        if let Some(&kind) = kinds.values().next() {
+            let areas = kinds.into_keys().collect();
+            self.orders.insert(
+                id,
+                OrderParts {
+                    kind,
+                    reason,
+                    areas,
+                },
+            );
         }
     }
 
@@ -262,8 +321,13 @@ impl NetworkDispatcherClient {
         is_train_confined(&Vec::from_iter(holdings))
     }
 
-    fn summarize_train_order(&mut self, id: RestrictionId, areas: AreaResults) -> TrainOrderResult {
-        self.record_order(id, &areas);
+    fn summarize_train_order(
+        &mut self,
+        id: RestrictionId,
+        reason: String,
+        areas: AreaResults,
+    ) -> TrainOrderResult {
+        self.record_order(id, reason, &areas);
         let (network, is_applied) = (&self.config.network, |it: &AreaResult| {
             it.status == AreaStatus::Applied
         });

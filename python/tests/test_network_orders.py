@@ -1,4 +1,4 @@
-"""Expected failures of the network dispatcher, against areas that are objects in this process.
+"""The network dispatcher's orders, against areas that are objects in this process.
 
 `fixtures/changed-layout` has the public files of a cluster of 0.4.0 after a change added a block.
 """
@@ -43,11 +43,13 @@ def restrictions(monkeypatch):
 
     def execute_command(cluster_id, command):
         match command:
-            case commands.Impose(restriction_id, restriction):
+            case commands.ImposeWithReason(restriction_id, restriction, reason):
                 has_blocks = isinstance(restriction, commands.StopBlocks)
                 kind = commands.StopBlocksKind() if has_blocks else restriction
                 summary = commands.RestrictionSummary(restriction_id, 0, kind, 1, True)
-                entries[cluster_id] = commands.RestrictionEntry(summary, commands.Serial(0, 0), "")
+                entries[cluster_id] = commands.RestrictionEntry(
+                    summary, commands.Serial(0, 0), reason
+                )
                 return commands.Imposed(summary)
             case commands.ListRestrictionDetails():
                 page = (entries[cluster_id],) if cluster_id in entries else ()
@@ -77,14 +79,7 @@ def create_dispatcher(network):
     return vumara.NetworkDispatcher(network, [{0: derive_keys(0)} for _ in network.areas])
 
 
-def mark_open_bug(*values, reason):
-    marks = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-    return pytest.param(*values, marks=marks)
-
-
-@pytest.mark.parametrize(
-    "has_change", [False, mark_open_bug(True, reason="load_network reads only layout.bin")]
-)
+@pytest.mark.parametrize("has_change", [False, True])
 @pytest.mark.usefixtures("restrictions")
 def test_stop_in_every_area_covers_the_train_after_a_layout_change(tmp_path, has_change):
     with create_dispatcher(load_single_area(tmp_path, has_change)) as dispatcher:
@@ -95,7 +90,7 @@ def test_stop_in_every_area_covers_the_train_after_a_layout_change(tmp_path, has
     ("orders", "expected_count"),
     [
         ([[(0, 0), (1, 0)]], 0),
-        mark_open_bug([[(0, 0)], [(1, 0)]], 2, reason="only kind and reason identify an order"),
+        ([[(0, 0)], [(1, 0)]], 2),
     ],
     ids=["one_order", "two_orders"],
 )
