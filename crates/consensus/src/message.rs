@@ -5,6 +5,7 @@ pub use crate::clocks::AgingHeights;
 pub use crate::evidence::MAX_STATEMENTS_PER_MESSAGE;
 use crate::evidence::RecentStatements;
 use crate::live_votes::VoteId;
+use crate::statement_codec::{read_statements, write_statements};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
 use std::sync::Arc;
@@ -36,7 +37,13 @@ pub enum Message {
     /// The sender's own set, or one that the recipient asked for.
     Set(Arc<InputSet>),
     /// Statements about one tick: the sender's own, or verified ones that it passes on.
-    Statements(Vec<Arc<TickStatement>>),
+    Statements(
+        #[borsh(
+            serialize_with = "write_statements",
+            deserialize_with = "read_statements"
+        )]
+        Vec<Arc<TickStatement>>,
+    ),
     /// Sent about every [`crate::timing::HEARTBEAT_INTERVAL`], and in an idle cluster with every set.
     Heartbeat(Heartbeat),
     /// Asks for a notarized set.
