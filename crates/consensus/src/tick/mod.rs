@@ -265,7 +265,9 @@ impl Tick {
         let has_echo_quorum = self.acceptance_deadline.is_some();
         let forgers = (self.statements).verify_needed(&context.identity.cluster, has_echo_quorum);
         context.forgers = context.forgers.union(forgers);
-        self.relay_notarizations(context);
+        if !self.awaits_echoes(context) {
+            self.relay_notarizations(context);
+        }
         self.request_missing_sets(context);
         self.request_logged_sets(context);
         self.cast_votes(context);

@@ -1,6 +1,7 @@
 //! When a replica votes in the ballots of a tick. [`crate::agreement`] decides whether it may.
 
 use super::intents::BallotMasks;
+use super::summary::ALL_CLAIMS;
 use super::{Context, Role, Tick};
 use crate::agreement::{Decision, get_coordinator, proposes_inclusion};
 use crate::coordination::{FIRST_COORDINATED_BALLOT, INTENT_LEAD};
@@ -87,10 +88,22 @@ impl Tick {
             return intents.choose_vote(ballot, self.find_open_ballot(owner), is_safe);
         }
         if is_safe && (ballot > 1 || self.is_notarization_timely(owner)) {
-            return Some(true);
+            return (ballot > 1 || !self.awaits_echoes(context)).then_some(true);
         }
         let timeout_at = self.get_timeout(context, owner, ballot)?;
         (context.is_due(timeout_at) || self.is_overtaken(context, owner, ballot)).then_some(false)
+    }
+
+    /// Returns whether an outstanding echo may still notarize or exclude a set in time. The tick needs
+    /// that set's decision too, so the other sets' votes and relays wait, and share one signature, sync
+    /// and packet with it. They are still sent by the acceptance deadline.
+    pub(super) fn awaits_echoes(&self, context: &mut Context<'_>) -> bool {
+        self.statements.summary.echoed_owners[ALL_CLAIMS] != ReplicaMask::ALL
+            && !context
+                .voting_peers
+                .difference(self.echo_senders)
+                .is_empty()
+            && (self.acceptance_deadline).is_some_and(|deadline| !context.is_due(deadline))
     }
 
     /// Counts and sends a vote that has become durable. After ballot 1 the evidence goes with it,

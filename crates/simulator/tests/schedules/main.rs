@@ -18,4 +18,5 @@ mod state_transfer;
 mod successive_liars;
 mod support;
 mod switches;
+mod tick_cost;
 mod upgrades;
