@@ -1,6 +1,7 @@
 //! Finds a device's state from the identifier in an answer.
 
 use vumara_protocol::DeviceId;
+use vumara_protocol::prefetch::prefetch_value;
 
 use crate::DeviceHandle;
 
@@ -21,6 +22,13 @@ impl DeviceTable {
     pub(crate) fn find_handle(&self, device: DeviceId) -> Option<DeviceHandle> {
         let page = self.pages.get(device.0 as usize / PAGE_LENGTH)?.as_ref()?;
         page[device.0 as usize % PAGE_LENGTH]
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_handle(&self, device: DeviceId) {
+        if let Some(Some(page)) = self.pages.get(device.0 as usize / PAGE_LENGTH) {
+            prefetch_value(&page[device.0 as usize % PAGE_LENGTH]);
+        }
     }
 
     pub(crate) fn insert_handle(&mut self, device: DeviceId, handle: DeviceHandle) {

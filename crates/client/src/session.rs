@@ -7,6 +7,7 @@ use rand::rngs::ChaCha20Rng;
 use smallvec::SmallVec;
 use vumara_authority::Parameters;
 use vumara_protocol::frame::SessionHint;
+use vumara_protocol::prefetch::prefetch_value;
 use vumara_protocol::{
     DeviceKeys, Input, InputHeader, InputKind, MATCH_QUORUM, Outcome, ReplicaId, ReplicaMask,
     encode_continued_session,
@@ -180,6 +181,14 @@ impl<T: Tally> Session<T> {
             own_session: None,
             is_taken_over: false,
         }
+    }
+
+    /// Prefetches what any vote or notification reads.
+    #[inline]
+    pub(crate) fn prefetch_state(&self) {
+        prefetch_value(&self.outstanding);
+        prefetch_value(&self.probes);
+        prefetch_value(&self.notifications);
     }
 
     /// Opens the session if that has not begun, and returns whether it can take an input now.

@@ -3,6 +3,7 @@
 use std::ops::{Deref, DerefMut};
 
 use vumara_protocol::frame::AnswerFrame;
+use vumara_protocol::prefetch::prefetch_value;
 use vumara_protocol::{
     Answer, AnswerCertificate, AnswerProof, DeviceKeys, Digest, MAX_MERKLE_PATH_LENGTH, ReplicaId,
 };
@@ -102,6 +103,19 @@ impl SignedSession {
     pub(crate) fn is_awaiting(&self, input_digest: &Digest) -> bool {
         (self.outstanding.iter().chain(&self.probes))
             .any(|entry| entry.tally.input_digest == *input_digest)
+    }
+
+    /// Like [`Session::prefetch_state`], with what a late answer reads.
+    #[inline]
+    pub(crate) fn prefetch_state(&self) {
+        self.session.prefetch_state();
+        prefetch_value(&self.certified);
+    }
+
+    /// Prefetches the answers with which a vote is compared. It reads the session's state.
+    #[inline]
+    pub(crate) fn prefetch_answers(&self) {
+        prefetch_value(&self.certified.encoding[..]);
     }
 
     /// Like [`Session::begin_epoch`], and forgets the last answer.

@@ -81,6 +81,46 @@ fn group_counts_only_with_every_tag_and_for_the_same_report() {
 }
 
 #[test]
+fn decoded_group_of_a_large_gateway_needs_the_tags_of_each_replica() {
+    let (mut mock, sensors) = start_gateway(1_000);
+    let inputs = report_all(&mut mock, &sensors[..100], SensorState::Occupied);
+    for (index, tag_count) in [(0, 99), (1, 100), (1, 100), (2, 0), (3, 100)] {
+        send_group(&mut mock, index, &inputs, tag_count);
+    }
+    assert_eq!(count_acknowledged(&mut mock), 0);
+    (4..7).for_each(|index| send_group(&mut mock, index, &inputs, 100));
+    assert_eq!(count_acknowledged(&mut mock), 100);
+}
+
+#[test]
+fn decoded_group_of_a_large_gateway_needs_the_signature_of_each_replica() {
+    let mut mock = MockCluster::new();
+    let trains = Vec::from_iter((0..300).map(|index| mock.add_train(index)));
+    let answers = Vec::from_iter((trains[..20].iter()).map(|&it| mock.request_path(it, &[it.0])));
+    let tree = AnswerTree::new(answers.iter().map(Answer::compute_leaf).collect()).unwrap();
+    let leaf_indexes = Vec::from_iter((0..20).step_by(2));
+    for (index, signer, expected_count) in [(0, 0, 0), (1, 1, 0), (2, 0, 0), (3, 3, 10), (4, 4, 0)]
+    {
+        let (mut bytes, signature) = (Vec::new(), mock.sign_root(signer, tree.root()));
+        let replica = get_replica(index);
+        write_answer_group_frames(
+            &mut bytes,
+            &answers,
+            &tree,
+            &leaf_indexes,
+            replica,
+            &signature,
+        );
+        mock.send_bytes(index, &bytes);
+        assert_eq!(
+            mock.take_certificates().len(),
+            expected_count,
+            "index={index}"
+        );
+    }
+}
+
+#[test]
 fn replica_cannot_make_the_client_decode_unrequested_groups() {
     let (mut mock, sensors) = start_gateway(10);
     let inputs = report_all(&mut mock, &sensors, SensorState::Clear);

@@ -515,12 +515,39 @@ impl AnswerFrame<'_> {
 
     /// Decodes the frame. The signature is not verified.
     pub fn decode(&self) -> Result<(Answer, AnswerProof), DecodeError> {
-        let (answer, proof) = <(Answer, AnswerProof)>::try_from_slice(self.body)
+        let (answer, proof) = Self::read_body(&mut Reader(self.body))
             .map_err(|_| DecodeError::invalid_field("answer_bytes", self.body.len() as u64))?;
         match proof.path.len() {
             0..=MAX_MERKLE_PATH_LENGTH => Ok((answer, proof)),
             length => Err(DecodeError::invalid_field("path_length", length as u64)),
         }
+    }
+
+    /// Reads the Borsh encoding, several times faster than the derived code.
+    fn read_body(reader: &mut Reader<'_>) -> Result<(Answer, AnswerProof), DecodeError> {
+        let answer = Answer {
+            device: DeviceId(reader.read_u32()?),
+            input_digest: Digest(reader.read_array()?),
+            outcome: read_outcome(reader)?,
+            session: reader.read_u32()?,
+            height: reader.read_u64()?,
+            batch_time_ms: reader.read_u64()?,
+            decision: {
+                let length = reader.read_u32()? as usize;
+                reader.read_slice(length)?.to_vec()
+            },
+        };
+        let (replica, signature) = (read_replica(reader)?, Signature(reader.read_array()?));
+        let path_bytes = (reader.read_u32()? as usize).saturating_mul(size_of::<Digest>());
+        let siblings = reader.read_slice(path_bytes)?.as_chunks().0;
+        reader.expect_end()?;
+        let path = siblings.iter().copied().map(Digest).collect();
+        let proof = AnswerProof {
+            replica,
+            signature,
+            path,
+        };
+        Ok((answer, proof))
     }
 }
 

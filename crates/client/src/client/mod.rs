@@ -74,6 +74,7 @@ mod areas;
 mod chain;
 mod controllers;
 mod epochs;
+mod group_cache;
 mod groups;
 mod keys;
 mod notifications;
@@ -122,6 +123,7 @@ pub struct Client {
     controllers: Vec<Controller>,
     handles: DeviceTable,
     group_members: Vec<Vec<DeviceHandle>>,
+    recent_groups: groups::RecentGroups,
     checker: SignatureChecker,
     outbox: Outbox,
     next_resend_sweep_us: Micros,
@@ -154,6 +156,7 @@ impl Client {
             controllers: Vec::new(),
             handles: DeviceTable::default(),
             group_members: Vec::new(),
+            recent_groups: Default::default(),
             outbox: Outbox {
                 connections,
                 events: VecDeque::new(),
@@ -391,6 +394,13 @@ impl Client {
     #[inline]
     pub fn prefetch_sensor(&self, sensor: SensorHandle) {
         prefetch_item(&self.sensors, sensor.0 as usize);
+    }
+
+    /// Like [`Self::prefetch_sensor`], for `train`.
+    #[doc(hidden)]
+    #[inline]
+    pub fn prefetch_train(&self, train: TrainHandle) {
+        prefetch_item(&self.trains, train.0 as usize);
     }
 
     /// Sends `request`, which supersedes the earlier ones of `train`. From this call on,

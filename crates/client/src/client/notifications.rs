@@ -64,6 +64,7 @@ impl Client {
         ) {
             return Ok(());
         }
+        (frame.iter_devices()).for_each(|id| self.prefetch_session(id));
         for id in frame.iter_devices() {
             let device = self.find_member(connection, id)?;
             let tally = with_session!(self, device, notifications.get_or_insert_default());
@@ -103,6 +104,7 @@ impl Client {
         ) {
             return Ok(());
         }
+        (frame.iter_entries()).for_each(|(id, _)| self.prefetch_session(id));
         for (id, segment) in frame.iter_entries() {
             let DeviceHandle::Train(train) = self.find_member(connection, id)? else {
                 return Err(ConnectionError::UnexpectedFrame);

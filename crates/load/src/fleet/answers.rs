@@ -1,5 +1,6 @@
 //! What happens when an input is sent or certified: history, waits, and permission to move.
 
+use smallvec::SmallVec;
 use vumara_authority::{CommandReply, Encoding};
 use vumara_client::{
     ConnectionId, DeviceHandle, DispatcherHandle, Endpoint, Event, Micros, SensorHandle, Ticket,
@@ -42,6 +43,16 @@ impl Application for Fleet {
         // Acknowledgements come in random order of memory. This loop overlaps their cache misses.
         (self.client)
             .visit_acknowledged_sensors(|sensor| prefetch_item(&self.sensors, sensor.0 as usize));
+        if let Clients::Cluster(client) = &self.client {
+            let trains = client.iter_events().filter_map(|event| match event {
+                Event::Answered {
+                    device: DeviceHandle::Train(train),
+                    ..
+                } => Some(*train),
+                _ => None,
+            });
+            self.prefetch_trains(SmallVec::<[_; 64]>::from_iter(trains).iter().copied());
+        }
         let mut clock = None;
         while let Some((area, event)) = self.client.poll_event() {
             self.handle_event(*clock.get_or_insert_with(read_monotonic_us), area, event);

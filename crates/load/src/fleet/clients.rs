@@ -203,6 +203,13 @@ impl Clients {
         }
     }
 
+    #[inline]
+    pub(super) fn prefetch_train(&self, train: TrainHandle) {
+        if let Self::Cluster(client) = self {
+            client.prefetch_train(train);
+        }
+    }
+
     /// Calls `visit` with the sensor of each acknowledgement that [`Self::poll_event`] will return.
     #[inline]
     pub(super) fn visit_acknowledged_sensors(&mut self, visit: impl Fn(SensorHandle)) {

@@ -27,6 +27,7 @@ use vumara_client::{
 use vumara_history::Recorder;
 use vumara_layout::AreaId;
 use vumara_protocol::REPLICA_COUNT;
+use vumara_protocol::prefetch::prefetch_item;
 use vumara_railway::{Railway, Region};
 
 use crate::config::convert_to_us;
@@ -150,6 +151,15 @@ impl Fleet {
             .binary_search(&block)
             .expect("trains stay in their region");
         self.block_sensors[index]
+    }
+
+    /// Overlaps the cache misses of the requests or answers of `handles`.
+    fn prefetch_trains(&self, handles: impl Iterator<Item = TrainHandle> + Clone) {
+        (handles.clone()).for_each(|handle| prefetch_item(&self.trains, handle.0 as usize));
+        let trains: SmallVec<[u32; 64]> =
+            (handles.map(|handle| self.trains[handle.0 as usize].index)).collect();
+        (trains.iter()).for_each(|&train| self.handovers.prefetch_train(train));
+        self.railway.prefetch_trains(&trains);
     }
 
     fn get_recorders(&mut self) -> impl Iterator<Item = &mut WaitRecorder> {

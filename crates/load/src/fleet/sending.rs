@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use vumara_authority::{BlockId, Request, SegmentId, SensorState};
 use vumara_client::{DeviceHandle, Micros, SensorHandle, Ticket, TrainHandle};
+use vumara_protocol::prefetch::prefetch_item;
 
 use super::{Fleet, Stage};
 use crate::LoadError;
@@ -19,7 +20,7 @@ const START_UP_POLL_INTERVAL_US: Micros = 2_000;
 /// answers to a whole portion, so a backlog of inputs cannot starve the answers.
 const MAX_REPORT_PORTION_LENGTH: usize = 4096;
 const MAX_REQUEST_PORTION_LENGTH: usize = 256;
-/// The sensors whose state is loaded together.
+/// The devices whose state is loaded together.
 const PREFETCH_COUNT: usize = 32;
 /// The step of the physical simulation, which is when sensors detect changes.
 const SIMULATION_STEP_US: Micros = 20_000;
@@ -53,12 +54,10 @@ impl Fleet {
         let limit_us = (now + 1)
             .min(self.stop_at_us)
             .min(next_step.map_or(Micros::MAX, |step| step.0));
-        for _ in 0..MAX_REQUEST_PORTION_LENGTH {
-            let Some((index, scheduled_us)) = self.train_schedule.pop_due(limit_us) else {
-                break;
-            };
-            self.send_request(now, TrainHandle(index), scheduled_us)?;
-        }
+        let due = std::iter::from_fn(|| self.train_schedule.pop_due(limit_us));
+        let due = due.map(|(index, scheduled_us)| (TrainHandle(index), scheduled_us));
+        let due: SmallVec<[_; PREFETCH_COUNT]> = due.take(MAX_REQUEST_PORTION_LENGTH).collect();
+        self.send_requests(now, &due)?;
         for _ in 0..MAX_REPORT_PORTION_LENGTH / PREFETCH_COUNT {
             let due = std::iter::from_fn(|| self.sensor_schedule.pop_due(limit_us));
             let due: SmallVec<[_; PREFETCH_COUNT]> = due.take(PREFETCH_COUNT).collect();
@@ -189,18 +188,23 @@ impl Fleet {
         self.begin_due_detection_loss(now, scheduled_us);
         self.report_switch_changes(now, scheduled_us);
         let changes: Vec<_> = self.railway.drain_sensor_changes().collect();
-        for (block, is_occupied) in changes {
-            let handle = self.get_sensor(block);
+        let handles = Vec::from_iter(changes.iter().map(|&(block, _)| self.get_sensor(block)));
+        for &handle in &handles {
+            self.client.prefetch_sensor(handle);
+            prefetch_item(&self.sensors, handle.0 as usize);
+        }
+        for ((block, is_occupied), handle) in changes.into_iter().zip(handles) {
             let sensor = &mut self.sensors[handle.0 as usize];
             (sensor.is_occupied, sensor.has_pending_change) = (is_occupied, true);
             let ticket = self.send_report(now, handle, scheduled_us);
             (self.pending_changes.entry(handle).or_default()).push((ticket, scheduled_us));
             (self.handovers).handle_observation(scheduled_us, block, is_occupied);
         }
-        for train in self.railway.list_releasing_trains() {
+        let releases = (self.railway.list_releasing_trains().into_iter()).map(|train| {
             let handle = self.train_handles[(train - self.region.trains.start) as usize];
-            self.send_request(now, handle, scheduled_us)?;
-        }
+            (handle, scheduled_us)
+        });
+        self.send_requests(now, &Vec::from_iter(releases))?;
         for recorder in self.get_recorders() {
             recorder.compact_slots(now);
         }
@@ -230,6 +234,22 @@ impl Fleet {
         };
         self.reports.begin_wait(&mut sensor.pending, scheduled_us);
         self.client.report_state(now, handle, state)
+    }
+
+    /// Sends the request of each train in `due`, which also has its scheduled time.
+    fn send_requests(
+        &mut self,
+        now: Micros,
+        due: &[(TrainHandle, Micros)],
+    ) -> Result<(), LoadError> {
+        for chunk in due.chunks(PREFETCH_COUNT) {
+            (chunk.iter()).for_each(|&(handle, _)| self.client.prefetch_train(handle));
+            self.prefetch_trains(chunk.iter().map(|&(handle, _)| handle));
+            for &(handle, scheduled_us) in chunk {
+                self.send_request(now, handle, scheduled_us)?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn send_request(

@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use vumara_authority::BlockId;
 use vumara_client::Micros;
+use vumara_protocol::prefetch::prefetch_value;
 use vumara_railway::Region;
 
 use crate::wait_recorder::WaitRecorder;
@@ -116,6 +117,10 @@ impl HandoverTracker {
 
     fn get_train(&self, train: u32) -> &TrainState {
         &self.trains[(train - self.first_train) as usize]
+    }
+
+    pub(crate) fn prefetch_train(&self, train: u32) {
+        prefetch_value(self.get_train(train));
     }
 
     fn get_train_mut(&mut self, train: u32) -> &mut TrainState {

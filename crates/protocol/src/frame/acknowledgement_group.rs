@@ -67,7 +67,8 @@ pub fn write_acknowledgement_group_frame(
 pub struct AcknowledgementGroupFrame<'a> {
     /// Must equal the sum of the tags of the acknowledgements.
     pub tag_sum: MacTag,
-    pub(super) encoding: &'a [u8],
+    /// Everything else. Correct replicas encode the same reports alike.
+    pub encoding: &'a [u8],
 }
 
 impl AcknowledgementGroupFrame<'_> {

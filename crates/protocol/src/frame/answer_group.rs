@@ -153,6 +153,17 @@ impl<'a> AnswerGroupFrame<'a> {
         Reader(self.0).read_varint("answer_count")
     }
 
+    /// Returns the signer, its signature, and the bytes before and after them, which are equal for
+    /// all correct replicas.
+    pub fn split_signature(&self) -> Result<(ReplicaId, Signature, [&'a [u8]; 2]), DecodeError> {
+        let mut reader = Reader(self.0);
+        reader.read_varint::<u8>("answer_count")?;
+        reader.read_varint::<u32>("leaf_count")?;
+        let head = &self.0[..self.0.len() - reader.0.len()];
+        let (replica, signature) = (read_replica(&mut reader)?, Signature(reader.read_array()?));
+        Ok((replica, signature, [head, reader.0]))
+    }
+
     /// Decodes the frame. Nothing is hashed or verified.
     pub fn decode(&self) -> Result<AnswerGroup<'a>, DecodeError> {
         let mut reader = Reader(self.0);
@@ -224,9 +235,9 @@ impl AnswerGroup<'_> {
         let depth = self.leaf_count.next_power_of_two().ilog2() as usize;
         let mut paths = Vec::from_iter(self.answers.iter().map(|_| Vec::with_capacity(depth)));
         // Each known node of the current level: its index, its digest, and the answers below it.
-        let leaves = self.leaf_indexes.iter().zip(&self.answers).enumerate();
-        let mut nodes: Vec<_> = leaves
-            .map(|(row, (&index, answer))| (index, answer.compute_leaf(), row..row + 1))
+        let leaves = (self.leaf_indexes.iter()).zip(Answer::compute_leaves(&self.answers));
+        let mut nodes: Vec<_> = (leaves.enumerate())
+            .map(|(row, (&index, leaf))| (index, leaf, row..row + 1))
             .collect();
         let (mut reader, mut level_length) = (Reader(self.multi_proof), self.leaf_count);
         while level_length > 1 {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use vumara_layout::{AreaId, BlockId, SegmentId};
+use vumara_protocol::prefetch::prefetch_value;
 
 use crate::occupancy::Occupancy;
 use crate::route::{Circuit, Step};
@@ -22,6 +23,8 @@ pub use failures::Rescue;
 const MAX_MOTION_SPEEDUP: f64 = 1000.0;
 /// The longest integration step, in simulated time.
 const MAX_INTERVAL_S: f64 = 0.5;
+/// Covers most requests.
+const PREFETCHED_STEP_COUNT: usize = 16;
 const STALL_REAL_TIME_S: f64 = 60.0;
 const STALL_SIMULATED_TIME_S: f64 = 600.0;
 
@@ -84,6 +87,24 @@ impl Railway {
 
     fn get_offset(&self, train: u32) -> usize {
         (train - self.train_indexes.start) as usize
+    }
+
+    /// Loads the state and the next route steps of `trains` into the cache. Each pass needs the one
+    /// before, and overlaps the cache misses of all trains.
+    pub fn prefetch_trains(&self, trains: &[u32]) {
+        let states = trains.iter().map(|&it| &self.trains[self.get_offset(it)]);
+        let find_circuit =
+            |it: &Train| &self.plan.circuits[it.specification.circuit_index as usize];
+        for (&train, state) in trains.iter().zip(states.clone()) {
+            prefetch_value(state);
+            prefetch_value(&self.plan.trains[train as usize]);
+        }
+        (states.clone()).for_each(|state| prefetch_value(find_circuit(state)));
+        for state in states {
+            let (steps, position) = (&find_circuit(state).steps, state.list_occupied_positions());
+            let steps = &steps[(position.start() % steps.len() as u64) as usize..];
+            prefetch_value(&steps[..steps.len().min(PREFETCHED_STEP_COUNT)]);
+        }
     }
 
     /// Simulates `elapsed` real time.
