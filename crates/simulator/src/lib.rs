@@ -94,6 +94,7 @@ mod world;
 pub use campaign::{Summary, interleave_seeds, run_campaign};
 pub use config::Config;
 pub use fault::{Behaviour, Damage, Fault, FaultId, Healing, LinkSet, MessageKind, Stop};
+pub use host::throttled_core::Throttle;
 pub use network::Delivery;
 pub use oracle::DiskUse;
 pub use report::{Check, Effect, Report, Violation, Waits};

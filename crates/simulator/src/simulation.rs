@@ -3,6 +3,7 @@
 use crate::deployment::Deployment;
 use crate::fleet::Fleet;
 use crate::host::Host;
+use crate::host::throttled_core::{Throttle, ThrottledCore};
 use crate::injection::Injections;
 use crate::world::{HostId, World};
 use crate::{
@@ -181,6 +182,11 @@ impl Simulation {
         let (sender, recipient) = (HostId::primary(sender), HostId::primary(recipient));
         self.world
             .transmit_message(sender, recipient, Rc::new(message), 0);
+    }
+
+    /// From now on, the threads of `replica` share one core that runs only as `throttle` allows.
+    pub fn throttle_replica(&mut self, replica: ReplicaId, throttle: Throttle) {
+        self.world.throttled_cores[replica.index()] = Some(ThrottledCore::new(throttle));
     }
 
     /// Advances the virtual time by `duration_us`.

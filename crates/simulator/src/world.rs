@@ -3,6 +3,7 @@
 use crate::deployment::Deployment;
 use crate::device_network::DeviceNetwork;
 use crate::fault::ActiveFaults;
+use crate::host::throttled_core::{Thread, ThrottledCore};
 use crate::load::Load;
 use crate::mutation::Mutator;
 use crate::network::Network;
@@ -65,6 +66,8 @@ pub(crate) struct World {
     pub(crate) is_upgrading: [bool; HOST_COUNT],
     /// When each host ends the work of [`World::reserve_processor`].
     pub(crate) processor_idle_at: [Micros; HOST_COUNT],
+    /// See [`crate::Simulation::throttle_replica`].
+    pub(crate) throttled_cores: [Option<ThrottledCore>; HOST_COUNT],
     pub(crate) faults: ActiveFaults,
     pub(crate) behaviours: Vec<BehaviourEntry>,
     pub(crate) network: Network,
@@ -96,6 +99,7 @@ impl World {
             random,
             hosts: ReplicaId::all().map(HostId::primary).chain(twins).collect(),
             processor_idle_at: [0; HOST_COUNT],
+            throttled_cores: Default::default(),
             is_running: [false; HOST_COUNT],
             is_upgrading: [false; HOST_COUNT],
             faults: ActiveFaults::default(),
@@ -169,7 +173,17 @@ impl World {
     }
 
     /// Returns the time until `host` has done work of `cost_us`. A single core works in FIFO order.
-    pub(crate) fn reserve_processor(&mut self, host: HostId, cost_us: Micros) -> Micros {
+    /// For a throttled one it is 0, and [`Self::compute_work_end`] applies.
+    pub(crate) fn reserve_processor(
+        &mut self,
+        host: HostId,
+        thread: Thread,
+        cost_us: Micros,
+    ) -> Micros {
+        if let Some(core) = &mut self.throttled_cores[host.index()] {
+            core.add_work(self.now, thread, cost_us);
+            return 0;
+        }
         let cost_us = cost_us * self.config.processor_slowdowns[host.replica.index()];
         if !self.config.has_single_core {
             return cost_us;
@@ -177,6 +191,12 @@ impl World {
         let idle_at = &mut self.processor_idle_at[host.index()];
         *idle_at = self.now.max(*idle_at) + cost_us;
         *idle_at - self.now
+    }
+
+    /// Returns when `thread` has done its work on a throttled core, or 0.
+    pub(crate) fn compute_work_end(&self, host: HostId, thread: Thread) -> Micros {
+        (self.throttled_cores[host.index()].as_ref())
+            .map_or(0, |core| core.compute_end_time(thread))
     }
 
     pub(crate) fn count_effect(&mut self, effect: Effect) {

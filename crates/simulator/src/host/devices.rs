@@ -1,18 +1,29 @@
 //! The device thread.
 
+use super::processor::{AUTHENTICATED_INPUT_NS, SOCKET_READS_NS};
+use super::throttled_core::Thread;
 use super::{Byzantine, Process};
 use crate::device_network::{Segment, Socket};
 use crate::world::{HostId, World};
+use crate::{MILLISECOND, Micros};
 use rand::RngExt;
 use std::collections::BTreeMap;
 use vumara_execution::{ConnectionId, DeviceEndpoint, Outbox, Received};
-use vumara_protocol::Challenge;
+use vumara_protocol::{Challenge, InputList};
+
+/// The server reads its sockets about once per tick.
+const READ_INTERVAL_US: Micros = 16 * MILLISECOND;
+/// A throttled device thread stops reading the load after this many inputs, and passes them on.
+const MAX_READ_INPUT_COUNT: usize = 4_096;
 
 pub(super) struct DeviceThread {
     endpoint: DeviceEndpoint,
     connections: BTreeMap<Socket, ConnectionId>,
     sockets: BTreeMap<ConnectionId, Socket>,
     next_serial: u64,
+    /// The load that it is authenticating on a throttled core.
+    load_inputs: InputList,
+    next_read_at: Micros,
 }
 
 impl DeviceThread {
@@ -22,6 +33,8 @@ impl DeviceThread {
             connections: BTreeMap::new(),
             sockets: BTreeMap::new(),
             next_serial: 0,
+            load_inputs: InputList::default(),
+            next_read_at: 0,
         }
     }
 
@@ -78,6 +91,38 @@ impl DeviceThread {
 }
 
 impl Process {
+    /// Returns when [`Self::read_load`] is due.
+    pub(super) fn compute_load_deadline(&self, host: HostId, world: &World) -> Micros {
+        let arrival = world.load.mailboxes[host.index()].next_arrival();
+        let idle_at = world.compute_work_end(host, Thread::Devices);
+        match self.devices.load_inputs.is_empty() {
+            true => idle_at.max(arrival).max(self.devices.next_read_at),
+            false => idle_at,
+        }
+    }
+
+    /// On a throttled core, passes the authenticated load to ordering, or begins to read more.
+    pub(super) fn read_load(&mut self, host: HostId, world: &mut World) {
+        let (inputs, ordering) = (&mut self.devices.load_inputs, &mut self.ordering);
+        if !inputs.is_empty() {
+            ordering.load_input_count += inputs.len() as u64;
+            return ordering.inputs.append(inputs);
+        }
+        let mailbox = &mut world.load.mailboxes[host.index()];
+        while inputs.len() < MAX_READ_INPUT_COUNT
+            && let Some(arrived) = mailbox.pop_arrived(world.now)
+        {
+            arrived.iter().for_each(|input| inputs.push(input));
+        }
+        if mailbox.next_arrival() > world.now {
+            self.devices.next_read_at = world.now + READ_INTERVAL_US;
+        }
+        if !inputs.is_empty() {
+            let cost_ns = SOCKET_READS_NS + inputs.len() as u64 * AUTHENTICATED_INPUT_NS;
+            world.reserve_processor(host, Thread::Devices, world.scale_cost(cost_ns));
+        }
+    }
+
     pub(super) fn receive_segments(&mut self, host: HostId, world: &mut World) {
         let now = self.read_clock(world);
         let thread = &mut self.devices;

@@ -1,7 +1,8 @@
 //! The execution thread. A command takes virtual time, and has its effects at the end.
 
 use super::Process;
-use super::processor::EXECUTED_INPUT_NS;
+use super::processor::{EXECUTED_INPUT_NS, SOCKET_WRITES_NS};
+use super::throttled_core::Thread;
 use crate::world::{HostId, World};
 use crate::{Effect, Fault, MILLISECOND, Micros, NEVER};
 use std::collections::VecDeque;
@@ -47,13 +48,18 @@ impl ExecutionThread {
         self.executor.is_replying().then_some(self.height)
     }
 
-    pub(super) fn next_deadline(&self) -> Micros {
+    fn compute_command_end(&self, host: HostId, world: &World) -> Micros {
+        (self.command_ends_at).max(world.compute_work_end(host, Thread::Execution))
+    }
+
+    pub(super) fn next_deadline(&self, host: HostId, world: &World) -> Micros {
         if self.commands.is_empty() {
             self.idle_deadline
         } else if self.job.is_some() {
-            self.idle_deadline.min(self.command_ends_at)
+            self.idle_deadline
+                .min(self.compute_command_end(host, world))
         } else {
-            self.command_ends_at
+            self.compute_command_end(host, world)
         }
     }
 
@@ -98,8 +104,15 @@ impl ExecutionThread {
                 });
                 (world.report).count_effects(Effect::SlowExecution, slow_us.is_some().into());
                 let cost_ns = u64::from(batch.inputs().input_count) * EXECUTED_INPUT_NS;
+                if world.throttled_cores[host.index()].is_some() {
+                    world.reserve_processor(
+                        host,
+                        Thread::Devices,
+                        world.scale_cost(SOCKET_WRITES_NS),
+                    );
+                }
                 slow_us.unwrap_or_else(|| world.draw_duration(world.config.execution_us))
-                    + world.reserve_processor(host, world.scale_cost(cost_ns))
+                    + world.reserve_processor(host, Thread::Execution, world.scale_cost(cost_ns))
             }
             Some(ExecutionCommand::Restore(_)) => world.draw_duration(world.config.snapshot_us / 2),
             _ => 0,
@@ -112,7 +125,7 @@ impl Process {
     pub(super) fn run_execution(&mut self, host: HostId, world: &mut World) {
         let now = self.read_clock(world);
         let thread = &mut self.execution;
-        let is_busy = thread.job.is_some() && world.now < thread.command_ends_at;
+        let is_busy = thread.job.is_some() && world.now < thread.compute_command_end(host, world);
         if !is_busy || thread.executor.is_lagging() {
             thread.executor.add_arrivals(&mut thread.arrivals);
         }

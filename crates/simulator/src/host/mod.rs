@@ -11,6 +11,7 @@ mod ordering;
 pub(crate) mod processor;
 mod recovery;
 mod snapshots;
+pub(crate) mod throttled_core;
 mod upgrade;
 
 use crate::world::{HostId, World};
@@ -288,12 +289,19 @@ impl Host {
             let conversion = self.conversion.filter(|_| !self.is_paused);
             return conversion.map_or(NEVER, |it| it.ends_at);
         };
-        (process.compute_ordering_deadline(self.id, world))
-            .min(process.execution.next_deadline())
+        let deadline = (process.compute_ordering_deadline(self.id, world))
+            .min(process.execution.next_deadline(self.id, world))
             .min(process.log.next_deadline())
             .min(process.upgrade.next_deadline())
             .min(process.snapshots.next_deadline())
-            .min(world.device_network.host_mailboxes[self.id.index()].next_arrival())
+            .min(world.device_network.host_mailboxes[self.id.index()].next_arrival());
+        match &world.throttled_cores[self.id.index()] {
+            Some(core) => {
+                let deadline = deadline.min(process.compute_load_deadline(self.id, world));
+                core.throttle.find_running_time(deadline.max(world.now))
+            }
+            None => deadline,
+        }
     }
 
     /// Runs each thread that has work.
@@ -307,7 +315,12 @@ impl Host {
             byzantine.add_behaviours(self.id, world);
         }
         process.receive_segments(self.id, world);
-        if process.execution.next_deadline() <= world.now {
+        if world.throttled_cores[self.id.index()].is_some()
+            && process.compute_load_deadline(self.id, world) <= world.now
+        {
+            process.read_load(self.id, world);
+        }
+        if process.execution.next_deadline(self.id, world) <= world.now {
             let effect_count = self.defects.count_effects();
             process.run_execution(self.id, world);
             if self.defects.count_effects() > effect_count {

@@ -1,6 +1,7 @@
 //! The ordering thread: polls the `Node`, and performs its actions strictly in order.
 
 use super::processor::{AUTHENTICATED_INPUT_NS, POOLED_INPUT_NS, compute_message_cost};
+use super::throttled_core::Thread;
 use super::{Disk, Halt, Process};
 use crate::world::{HostId, World};
 use crate::{Effect, Micros, NEVER};
@@ -18,6 +19,8 @@ pub(super) struct OrderingThread {
     pub(super) node: Node,
     /// They wait for the next poll, and do not cause one.
     pub(super) inputs: InputList,
+    /// How many of them a throttled device thread has read from the load.
+    pub(super) load_input_count: u64,
     events: Vec<ExecutionEvent>,
     woken_at: Micros,
     /// When the last poll ends, given its processor time.
@@ -31,6 +34,7 @@ impl OrderingThread {
         Self {
             node,
             inputs: InputList::default(),
+            load_input_count: 0,
             events: Vec::new(),
             woken_at: NEVER,
             polled_at: 0,
@@ -55,7 +59,7 @@ impl Process {
         let thread = &self.ordering;
 
         if thread.actions.is_some() {
-            return thread.polled_at;
+            return (thread.polled_at).max(world.compute_work_end(host, Thread::Ordering));
         }
         let adversary_deadline = (self.byzantine.as_ref())
             .map_or(NEVER, |byzantine| byzantine.adversary.next_deadline());
@@ -75,7 +79,7 @@ impl Process {
         if self.ordering.actions.is_none() {
             self.poll_node(host, world);
         }
-        let has_ended = self.ordering.polled_at <= world.now;
+        let has_ended = self.compute_ordering_deadline(host, world) <= world.now;
         let Some(mut actions) = self
             .ordering
             .actions
@@ -146,7 +150,11 @@ impl Process {
             thread.node.add_inputs(&thread.inputs);
             thread.inputs.clear();
         }
-        while let Some(inputs) = world.load.mailboxes[mailbox_index].pop_arrived(world.now) {
+        let is_throttled = world.throttled_cores[mailbox_index].is_some();
+        cost_ns += std::mem::take(&mut thread.load_input_count) * POOLED_INPUT_NS;
+        while !is_throttled
+            && let Some(inputs) = world.load.mailboxes[mailbox_index].pop_arrived(world.now)
+        {
             cost_ns += inputs.len() as u64 * POOLED_INPUT_NS;
             if world.config.has_single_core {
                 cost_ns += inputs.len() as u64 * AUTHENTICATED_INPUT_NS;
@@ -170,7 +178,7 @@ impl Process {
         let cost_us = if self.byzantine.is_some() {
             0
         } else {
-            world.reserve_processor(host, world.scale_cost(cost_ns))
+            world.reserve_processor(host, Thread::Ordering, world.scale_cost(cost_ns))
         };
         if cost_us >= SILENCE_TIMEOUT {
             tracing::debug!(cost_us, "long poll");

@@ -8,6 +8,9 @@ pub(crate) const VERIFICATION_NS: u64 = 32_000;
 pub(super) const AUTHENTICATED_INPUT_NS: u64 = 290;
 pub(super) const POOLED_INPUT_NS: u64 = 60;
 pub(super) const EXECUTED_INPUT_NS: u64 = 400;
+/// Only a throttled core is charged for sockets: for reading those of 64 gateways, and for writing one batch's answers to them.
+pub(super) const SOCKET_READS_NS: u64 = 100_000;
+pub(super) const SOCKET_WRITES_NS: u64 = 400_000;
 const MESSAGE_NS: u64 = 4_000;
 /// Encrypting, hashing or counting one listing.
 const LISTING_NS: u64 = 20;
