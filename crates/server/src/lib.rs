@@ -29,6 +29,7 @@ mod observer_transfer;
 mod ordering;
 mod peer;
 mod persistence;
+mod priority;
 mod reconfiguration;
 mod replica;
 mod service;

@@ -34,6 +34,7 @@ use crate::node_requester::NodeRequester;
 use crate::ordering::OrderingThread;
 use crate::peer::{PeerEndpoint, PeerLinks};
 use crate::persistence::{get_storage_identity, load_start_snapshots, read_log, replace_lost_log};
+use crate::priority::lower_thread_priority;
 use crate::reconfiguration::{ConfigurationThread, load_chain, load_cluster};
 use crate::service::ServiceThread;
 use crate::socket::bind_listener;
@@ -287,6 +288,7 @@ fn start_threads(
         )?;
         mailboxes.push(thread.get_mailbox());
         threads.spawn_thread(&format!("device-{index}"), |shutdown| {
+            lower_thread_priority();
             Ok(thread.run(shutdown)?)
         })?;
     }
@@ -342,6 +344,7 @@ fn start_threads(
         (Arc::clone(&snapshots), events.clone(), Arc::clone(&metrics));
     let snapshot_status = Arc::clone(&status);
     threads.spawn_thread("snapshot", move |shutdown| {
+        lower_thread_priority();
         snapshot_queue.run(
             &snapshot_events,
             &snapshot_metrics,
@@ -442,6 +445,7 @@ fn start_threads(
     };
     let before_execution = hooks.before_execution.unwrap_or_else(|| Box::new(|_| {}));
     threads.spawn_thread("execution", |shutdown| {
+        lower_thread_priority();
         execution.run(before_execution, shutdown)
     })?;
 
