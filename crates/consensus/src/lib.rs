@@ -36,6 +36,7 @@ mod saturation;
 mod set_sizes;
 mod settings;
 mod stage_trace;
+mod starvation;
 mod statement_codec;
 mod status;
 mod sync_meter;

@@ -10,19 +10,19 @@
 //!   and then the rest.
 //! - **Backlog:** A replica has room for as many inputs as it completes in 350 ms, and at least
 //!   32,768, or up to 3 times that if its syncs are slow. Unchanged reports wait in order of
-//!   arrival, and all owners list up to the arrival time for which 5 have room, so their listings
-//!   match. Other inputs go first: commands, changed reports and requests, each with a share of the
-//!   set.
+//!   arrival, and all owners list up to the arrival time for which 5 have room, or 4 of 5, so their
+//!   listings match. A replica that lags in applying ticks lists none that may be final. Other inputs
+//!   go first: commands, changed reports and requests, each with a share of the set.
 //! - **Saturation:** Over the first 350 ms of a backlog, the tick interval rises to 32 ms, as far as the sets stay
 //!   under 75% of their limit. From then on the hop bound falls over about 2.5 s instead of at once. Both end
 //!   within 1 s of the backlog, and when a tick has waited 1 s.
 //! - **Overload:** 1 s of backlog raises an alarm. Where reports are shared, only 5 owners
 //!   list a command at once, and a device that reaches 3 replicas can wait over 1 s.
-//! - **Shedding:** Once a report has waited 650 ms in an overload, the waiting unchanged reports are
-//!   set aside until a set has room, for at most 2 s, unless the sensor lost its previous one. From
-//!   then until both the saturation and the backlog end, the overload lasts and receipts throttle
-//!   the sensors. That keeps the queue at 100 to 500 ms, so only devices that ignore receipts cause
-//!   further shedding.
+//! - **Shedding:** Once a report has waited 650 ms in an overload that will not drain within 1 s,
+//!   the waiting unchanged reports are set aside until a set has room, for at most 2 s, unless the
+//!   sensor lost its previous one. From then until both the saturation and the backlog end, the
+//!   overload lasts and receipts throttle the sensors. That keeps the queue at 100 to 500 ms, so only
+//!   devices that ignore receipts cause further shedding.
 //! - **Padding:** A set over 4 times the recent third largest, plus 1,024 inputs or 32 KB, is
 //!   echoed as absent. Correct owners stay within half of that factor, in inputs and in bytes.
 
@@ -39,6 +39,11 @@ use crate::timing::{MAX_TICK_INTERVAL, TARGET_LATENCY, TICKS_IN_FLIGHT};
 use crate::{Limits, MAX_SET_INPUTS, Micros, SECOND, Settings};
 use vumara_protocol::{AGREEMENT_QUORUM, DeviceRoster, PackedInputs, ReplicaId};
 
+/// Outside an overload, 4 sets can so take a report of every sensor.
+const BURST_SET_FACTOR: usize = 8;
+/// The rate at which a backlog drains is averaged over about this long.
+const DRAIN_AVERAGING_TIME: Micros = SECOND / 4;
+
 #[derive(Debug)]
 pub(crate) struct Lister {
     pub(crate) pool: Pool,
@@ -48,10 +53,17 @@ pub(crate) struct Lister {
     pub(crate) throttle: Throttle,
     listed_at: Micros,
     listed_tick: u64,
+    /// While this replica lags, the time since which arrivals may be final without its knowledge.
+    pub(crate) lag_start: Option<Micros>,
+    tick_interval: Micros,
     /// The last applied tick that counted this replica's set.
     pub(crate) included_tick: u64,
     /// For how long every set has left inputs waiting. An outage, which has no sets, does not count.
     backlog_duration: Micros,
+    /// The reports that awaited their turn after the last set.
+    queue_length: usize,
+    /// By how many a second that has recently fallen.
+    drained_per_s: i64,
     /// When the backlog of an overload was last too old to meet the deadline. Dropping it lets waits
     /// fall as soon as the load does, where draining it would need spare capacity.
     stale_at: Option<Micros>,
@@ -75,8 +87,12 @@ impl Lister {
             throttle: Throttle::default(),
             listed_at: 0,
             listed_tick: 0,
+            lag_start: None,
+            tick_interval: 0,
             included_tick: 0,
             backlog_duration: 0,
+            queue_length: 0,
+            drained_per_s: 0,
             stale_at: None,
             shedding_end: 0,
             shed_count: 0,
@@ -108,7 +124,9 @@ impl Lister {
             .chain([to_end_time(self.compute_admission_age(now), 0)])
             .collect();
         end_times.sort_unstable();
-        end_times[end_times.len().saturating_sub(AGREEMENT_QUORUM)]
+        // One slow replica of 5 need not keep up with a burst, since 3 others list and answer it.
+        let skipped_count = end_times.len().saturating_sub(AGREEMENT_QUORUM).max(1);
+        end_times[skipped_count.min(end_times.len() - 1)]
     }
 
     /// Returns how long ago this replica's backlog was last too old.
@@ -118,7 +136,9 @@ impl Lister {
 
     fn advance_shedding(&mut self, now: Micros, peers: &Peers) {
         let oldest_time = self.pool.find_admission_end(0).unwrap_or(now);
-        if self.is_overloaded() && oldest_time + SECOND < now + TARGET_LATENCY {
+        // A burst that is about to drain would only wait longer if it were shed.
+        let is_draining = self.pool.count_arrived() as i64 <= self.drained_per_s;
+        if self.is_overloaded() && oldest_time + SECOND < now + TARGET_LATENCY && !is_draining {
             self.stale_at = Some(now);
         }
         let times = peers.iter_heartbeats(now).filter_map(|(age, heartbeat)| {
@@ -137,9 +157,14 @@ impl Lister {
         peers: &Peers,
     ) -> PackedInputs {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.listed_at, now));
-        self.listed_tick = tick;
+        (self.listed_tick, self.tick_interval) = (tick, interval);
         self.pool.set_tick_interval(interval);
-        let interval = elapsed.clamp(interval, 2 * MAX_TICK_INTERVAL);
+        // Large sets make the queues of saturated links oscillate.
+        self.pool.set_limit_factor = match self.throttle.is_active {
+            true => interval.div_ceil(MAX_TICK_INTERVAL) as usize,
+            false => BURST_SET_FACTOR,
+        };
+        let interval = elapsed.clamp(interval, 2 * interval.max(MAX_TICK_INTERVAL));
         // Shed reports only fill the room that the others leave, so they cannot renew the overload.
         if self.backlog_duration == 0 {
             let mean_count = self.window.compute_mean_count(interval);
@@ -158,11 +183,19 @@ impl Lister {
                 true => self.window.compute_mean_count(interval),
                 false => burst_count,
             },
-            admission_end: self.compute_admission_end(now, peers),
+            admission_end: self
+                .compute_admission_end(now, peers)
+                .min(self.lag_start.unwrap_or(Micros::MAX)),
         };
         let (inputs, weight) = self.pool.take_inputs(tick, budget);
 
         self.window.record_listed(now, tick, interval, weight);
+        let previous_length = std::mem::replace(&mut self.queue_length, self.pool.count_arrived());
+        let drained_count =
+            previous_length as i64 - (self.queue_length + self.pool.shed_count as usize) as i64;
+        self.drained_per_s = (self.drained_per_s * DRAIN_AVERAGING_TIME as i64
+            + drained_count * SECOND as i64)
+            / (DRAIN_AVERAGING_TIME + interval) as i64;
         if self.pool.count_waiting() == 0 {
             self.backlog_duration = 0;
         } else {
@@ -199,12 +232,15 @@ impl Lister {
         if let Some(share) = &mut self.pool.share {
             share.record_tick(applied.sharing_owners);
         }
-        self.pool.end_urgent_turns(tick - TICKS_IN_FLIGHT / 2);
+        // Fewer of the longest ticks are in flight.
+        let latency_ticks =
+            TICKS_IN_FLIGHT * MAX_TICK_INTERVAL / self.tick_interval.max(MAX_TICK_INTERVAL);
+        self.pool.end_urgent_turns(tick - latency_ticks / 2);
         // Half of a latency covers the difference between the arrivals at two replicas. Under overload
         // admission also stops and starts, and can do so between them.
         let grace_ticks = match self.is_overloaded() {
-            true => 2 * TICKS_IN_FLIGHT,
-            false => TICKS_IN_FLIGHT / 2,
+            true => 2 * latency_ticks,
+            false => latency_ticks / 2,
         };
         match is_committed {
             true => (self.pool).end_turns(tick - grace_ticks, self.listed_tick.max(tick)),

@@ -4,10 +4,15 @@
 //! The rate of completion is what was recently in flight, over its latency. The window is
 //! `TARGET_LATENCY` times that rate. Below capacity it exceeds what is in flight. At capacity it holds
 //! the latency at that target.
+//!
+//! Two things lower that rate without showing a limit, and do not count. Devices may send in bursts,
+//! so the rate falls only slowly unless sets queue. And liars can hold up every tick with the ballots
+//! on their own sets, during which the other sets use no link, disk or processor.
 
 use crate::timing::TARGET_LATENCY;
 use crate::{Micros, SECOND};
 use std::collections::VecDeque;
+use std::ops::Range;
 
 /// A request or command costs about as much processor time as this many reports.
 pub(crate) const REQUEST_WEIGHT: usize = 5;
@@ -17,6 +22,10 @@ const MIN_WINDOW: usize = 32_768;
 const SYNCS_PER_TICK: Micros = 3;
 /// A set holds at most this multiple of the window's mean rate, so a backlog is not sent at once.
 const BURST_FACTOR: usize = 2;
+/// A lower mean latency shows that the window is not what limits the rate.
+const MAX_UNQUEUED_LATENCY: Micros = TARGET_LATENCY * 4 / 5;
+/// The peak rate is then remembered for about this long, which covers several bursts of synchronized devices.
+const PEAK_DECAY_TIME: Micros = 20 * SECOND;
 
 /// What the next set may hold.
 #[derive(Clone, Copy, Debug)]
@@ -46,15 +55,29 @@ struct ListedSet {
     weight: usize,
     /// Of all sets in flight, when it was the last.
     total_weight: usize,
+    /// For how long it has waited only for the ballots of other sets.
+    blocked_duration: Micros,
+}
+
+impl ListedSet {
+    fn compute_latency(&self, now: Micros) -> Micros {
+        now.saturating_sub(self.listed_at + self.blocked_duration)
+    }
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct ListingWindow {
     in_flight: VecDeque<ListedSet>,
-    in_flight_weight: usize,
     /// Recent means over the completed sets. A mean of their ratios would be far too high after a stall.
     mean_total_weight: u64,
     mean_latency: Micros,
+    /// The weight of the completed sets of about one `TARGET_LATENCY`.
+    recent_weight: u64,
+    /// Its decaying peak since sets last queued.
+    peak_weight: u64,
+    /// The ticks whose sets are decided, and wait for the ballots of other sets.
+    blocked_ticks: Range<u64>,
+    blocked_at: Micros,
     /// The longest recent sync of this replica's log.
     pub(crate) sync_duration: Micros,
 }
@@ -77,14 +100,31 @@ impl ListingWindow {
         interval: Micros,
         weight: usize,
     ) {
-        self.in_flight_weight += weight;
         self.in_flight.push_back(ListedSet {
             tick,
             listed_at: now,
             interval,
             weight,
-            total_weight: self.in_flight_weight,
+            total_weight: self.compute_active_weight() + weight,
+            blocked_duration: 0,
         });
+    }
+
+    /// Records the `ticks` in which this replica's set is decided, and only waits for other sets.
+    pub(crate) fn record_blocked_ticks(&mut self, now: Micros, ticks: Range<u64>) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.blocked_at, now));
+        let ticks = std::mem::replace(&mut self.blocked_ticks, ticks);
+        (self
+            .in_flight
+            .iter_mut()
+            .filter(|set| ticks.contains(&set.tick)))
+        .for_each(|set| set.blocked_duration += elapsed);
+    }
+
+    /// Returns the weight of the sets in flight that are not blocked.
+    fn compute_active_weight(&self) -> usize {
+        let active = (self.in_flight.iter()).filter(|set| !self.blocked_ticks.contains(&set.tick));
+        active.map(|set| set.weight).sum()
     }
 
     /// Forgets the sets up to `tick`, which this replica skipped.
@@ -93,26 +133,31 @@ impl ListingWindow {
     }
 
     fn pop_set(&mut self, tick: u64) -> Option<ListedSet> {
-        let set = self.in_flight.pop_front_if(|set| set.tick <= tick)?;
-        self.in_flight_weight -= set.weight;
-        Some(set)
+        self.in_flight.pop_front_if(|set| set.tick <= tick)
     }
 
     pub(crate) fn complete_through(&mut self, now: Micros, tick: u64) {
         while let Some(set) = self.pop_set(tick) {
-            let latency = now.saturating_sub(set.listed_at).max(set.interval);
+            let latency = set.compute_latency(now).max(set.interval);
             // The means cover about one target latency.
             let update_mean = |mean: u64, sample: u64| {
                 (mean * TARGET_LATENCY + sample * set.interval) / (TARGET_LATENCY + set.interval)
             };
             self.mean_total_weight = update_mean(self.mean_total_weight, set.total_weight as u64);
             self.mean_latency = update_mean(self.mean_latency, latency);
+            self.recent_weight = update_mean(self.recent_weight, 0) + set.weight as u64;
+            let peak = self.peak_weight * PEAK_DECAY_TIME / (PEAK_DECAY_TIME + set.interval);
+            self.peak_weight = match self.mean_latency < MAX_UNQUEUED_LATENCY {
+                true => peak.max(self.recent_weight),
+                false => 0,
+            };
         }
     }
 
-    /// Returns the weight that is completed per `TARGET_LATENCY`.
+    /// Returns the weight that can be completed per `TARGET_LATENCY`.
     fn compute_completed_weight(&self) -> usize {
-        (self.mean_total_weight * TARGET_LATENCY / self.mean_latency.max(1)) as usize
+        (self.mean_total_weight * TARGET_LATENCY / self.mean_latency.max(1)).max(self.peak_weight)
+            as usize
     }
 
     /// A slow disk takes as long for few inputs as for many, so fewer in flight would only cause a backlog.
@@ -141,9 +186,9 @@ impl ListingWindow {
     /// Returns how many more inputs may be in flight, if that is limited.
     pub(crate) fn compute_room(&self, now: Micros) -> Option<usize> {
         // Sets that are still this young cannot exceed the target, even at the burst rate.
-        let is_queueing = (self.in_flight.front())
-            .is_some_and(|set| set.listed_at + TARGET_LATENCY / BURST_FACTOR as Micros <= now);
-        is_queueing.then(|| self.get_size().saturating_sub(self.in_flight_weight))
+        let is_queueing = (self.in_flight.iter())
+            .any(|set| set.compute_latency(now) >= TARGET_LATENCY / BURST_FACTOR as Micros);
+        is_queueing.then(|| self.get_size().saturating_sub(self.compute_active_weight()))
     }
 }
 

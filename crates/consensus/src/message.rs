@@ -44,7 +44,7 @@ pub enum Message {
         )]
         Vec<Arc<TickStatement>>,
     ),
-    /// Sent about every [`crate::timing::HEARTBEAT_INTERVAL`], and in an idle cluster with every set.
+    /// Sent about every [`crate::timing::HEARTBEAT_INTERVAL`], or with every set of longer ticks.
     Heartbeat(Heartbeat),
     /// Asks for a notarized set.
     SetRequest {
@@ -300,6 +300,10 @@ pub struct Heartbeat {
     pub clock_position: u64,
     /// The tick interval that the sender's latency calls for.
     pub tick_interval_us: u32,
+    /// The tick interval at which the sender expects to keep up, or 0 for any.
+    pub needed_interval_ms: u8,
+    /// How late the sender's timers have recently fired.
+    pub wake_delay_us: u16,
     /// The hop bound that the sender's links call for.
     pub hop_bound_us: u32,
     /// The hop bound that late sets call for, or 0.

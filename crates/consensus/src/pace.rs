@@ -2,14 +2,14 @@
 //!
 //! Some windows are counted in ticks: a rejoin, the activation of a key, and the time for which a
 //! repaired liar counts as faulty. While one may be open, ticks run at the minimum interval. Faulty
-//! replicas can cause that, which only costs processor time. They cannot lengthen the interval.
+//! replicas can cause that, which only costs processor time. They cannot lengthen the pace.
 //!
-//! - By default the minimum is 2 ms. It applies while a replica is starting, for 192 ticks after
-//!   one falls silent or returns, from a key's replacement until 2,048 ticks after it counts, and
+//! - By default the minimum is 2 ms. It applies while a replica is starting and for 192 ticks
+//!   afterwards, from a key's replacement until 2,048 ticks after it counts, and
 //!   while an upgrade is scheduled.
-//! - Otherwise the interval is 8 ms if an input was listed or ordered in the last 3 s. Above 80,000
-//!   inputs a second in the replica's sets, it is 1 ms per 10,000, up to 24 ms. Reads of the device
-//!   sockets are then that interval less 8 ms apart.
+//! - Otherwise, if an input was listed or ordered in the last 3 s, the interval is 4/5 of the round
+//!   trip to a quorum, from 8 to 16 ms. It is at least 1 ms per 10,000 inputs a second in the
+//!   replica's sets, up to 24 ms. Reads of the device sockets are that less 8 ms apart.
 //! - An idle cluster has an interval of 32 ms.
 //!
 //! The pace is at most a 64th of the checkpoint interval, and changes over 100 to 1,000 ms so that
@@ -18,22 +18,25 @@
 
 use crate::timing::{IDLE_TIMEOUT, MAX_LEAD_TICKS, PERIOD_TICKS, WINDOW_TICKS};
 use crate::{MILLISECOND, Micros, Settings};
-use vumara_protocol::ReplicaMask;
 
 /// A process can lie about ticks up to its lead, and counts as faulty for a window after those.
 const REPAIR_TICKS: u64 = MAX_LEAD_TICKS + WINDOW_TICKS;
+/// An answer takes about 2 round trips, and waits half an interval for its tick, which so adds a fifth.
+const ROUND_TRIP_PERCENT: Micros = 80;
+/// Distance lengthens the configured interval by at most this factor.
+const MAX_DISTANCE_FACTOR: Micros = 2;
 
 #[derive(Debug)]
 pub(crate) struct Pace {
     settings: Settings,
     /// When an input was last listed or ordered.
     input_at: Micros,
-    /// The replicas that were neither silent nor starting at the last heartbeat.
-    voters: ReplicaMask,
     /// The last tick that runs at the minimum interval.
     last_fast_tick: u64,
     /// See [`crate::saturation::Saturation::compute_load_interval`].
     pub(crate) load_interval: Micros,
+    /// The median round trip to the fourth nearest peer.
+    pub(crate) round_trip: Micros,
 }
 
 impl Pace {
@@ -41,9 +44,9 @@ impl Pace {
         Self {
             settings,
             input_at: now,
-            voters: ReplicaMask::default(),
             last_fast_tick: 0,
             load_interval: 0,
+            round_trip: 0,
         }
     }
 
@@ -51,11 +54,9 @@ impl Pace {
         self.input_at = now;
     }
 
-    /// Records the `voters` at `tick`. One that leaves or returns may be a liar under repair.
-    pub(crate) fn record_voters(&mut self, tick: u64, voters: ReplicaMask) {
-        if std::mem::replace(&mut self.voters, voters) != voters {
-            self.accelerate_through(tick + REPAIR_TICKS);
-        }
+    /// Records that a replica is starting at `tick`. Its predecessor may have been a liar.
+    pub(crate) fn record_start(&mut self, tick: u64) {
+        self.accelerate_through(tick + REPAIR_TICKS);
     }
 
     pub(crate) fn accelerate_through(&mut self, tick: u64) {
@@ -63,7 +64,7 @@ impl Pace {
     }
 
     /// Returns whether nothing waits for the ticks after `applied_tick`.
-    pub(crate) fn is_idle(&self, now: Micros, applied_tick: u64) -> bool {
+    fn is_idle(&self, now: Micros, applied_tick: u64) -> bool {
         applied_tick >= self.last_fast_tick && now >= self.input_at + IDLE_TIMEOUT
     }
 
@@ -73,7 +74,10 @@ impl Pace {
         let interval = if self.is_idle(now, applied_tick) {
             settings.idle_tick_interval_us
         } else if applied_tick >= self.last_fast_tick {
-            settings.tick_interval_us.max(self.load_interval)
+            let interval = settings.tick_interval_us;
+            (self.round_trip * ROUND_TRIP_PERCENT / 100)
+                .clamp(interval, MAX_DISTANCE_FACTOR * interval)
+                .max(self.load_interval)
         } else {
             0
         };
@@ -88,13 +92,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn interval_follows_the_load_and_is_minimal_after_a_change_of_the_voters() {
+    fn interval_follows_the_load_and_is_minimal_after_a_start() {
         let mut pace = Pace::new(Settings::default(), 0);
         assert_eq!(pace.choose_interval(IDLE_TIMEOUT, 10), 32_000);
         pace.record_input(1);
         assert_eq!(pace.choose_interval(IDLE_TIMEOUT, 10), 8_000);
-        pace.record_voters(10, ReplicaMask::ALL);
-        pace.record_voters(100, ReplicaMask::ALL);
+        pace.record_start(10);
         assert_eq!(pace.choose_interval(0, 9 + REPAIR_TICKS), 2_000);
         assert_eq!(pace.choose_interval(0, 10 + REPAIR_TICKS), 8_000);
     }

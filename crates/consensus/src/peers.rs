@@ -18,8 +18,8 @@ use crate::evidence::RecentStatements;
 use crate::message::Heartbeat;
 use crate::ranking::ReplicaList;
 use crate::timing::{
-    HEARTBEAT_INTERVAL, IGNORE_DURATION, MAX_HOP_BOUND, ROUND_TRIP_SAMPLE_COUNT, SILENCE_TIMEOUT,
-    WINDOW_TICKS,
+    ECHO_DELAY_FACTOR, HEARTBEAT_INTERVAL, IGNORE_DURATION, MAX_ECHO_DELAY, MAX_HOP_BOUND,
+    ROUND_TRIP_SAMPLE_COUNT, SILENCE_TIMEOUT, WINDOW_TICKS,
 };
 use crate::token_bucket::TokenBucket;
 use crate::{MILLISECOND, Micros, SECOND, Settings};
@@ -229,6 +229,15 @@ impl Peers {
         self.iter_ids().filter(is_voting).collect()
     }
 
+    /// Returns by replica how late its echoes may be for lack of processor time, or 0 unless it votes.
+    pub(crate) fn list_echo_delays(&self, now: Micros) -> [Micros; REPLICA_COUNT] {
+        self.peers.each_ref().map(|peer| {
+            let heartbeat = (peer.get_heartbeat(now)).filter(|(_, it)| it.restart_nonce.is_none());
+            let wake_delay = heartbeat.map_or(0, |(_, it)| Micros::from(it.wake_delay_us));
+            (ECHO_DELAY_FACTOR * wake_delay).min(MAX_ECHO_DELAY)
+        })
+    }
+
     /// Returns the peers that are not silent, nearest first.
     pub(crate) fn list_live(&self, now: Micros) -> ReplicaList<ReplicaId> {
         let is_live = |id: &ReplicaId| self[*id].get_heartbeat(now).is_some();
@@ -244,6 +253,12 @@ impl Peers {
             .iter()
             .filter(|peer| peer.get_heartbeat(now).is_some());
         live.map(|peer| peer.high_round_trip).max().unwrap_or(0)
+    }
+
+    /// Returns the median round trip to the fourth nearest of the `live` peers, which are sorted by it.
+    pub(crate) fn get_median_quorum_round_trip(&self, live: &[ReplicaId]) -> Micros {
+        let peer = live.iter().take(AGREEMENT_QUORUM - 1).next_back();
+        peer.map_or(0, |id| self[*id].round_trip)
     }
 
     /// Returns the high round trip to the fourth nearest `live` peer, which a quorum needs.

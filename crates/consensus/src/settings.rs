@@ -100,7 +100,7 @@ impl Settings {
 /// Size limits, which follow from the roster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
-    /// The most inputs that this replica lists in one set.
+    /// The most inputs that this replica lists per 32 ms of an overload. The set of a burst can have 8 times as many.
     pub max_set_inputs: usize,
     /// The most bytes of packed payloads that it lists in one set.
     pub max_set_payload_bytes: usize,

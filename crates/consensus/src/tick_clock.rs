@@ -6,9 +6,10 @@ use crate::late_bound::{LateBound, Measurements, TickOutcome};
 use crate::message::Heartbeat;
 use crate::peers::Peers;
 use crate::ranking::{ReplicaList, find_third_highest};
+use crate::starvation::Starvation;
 use crate::timing::{
-    EMPTY_BATCH_INTERVAL, MAX_HOP_BOUND, MAX_LATE_BOUND, MAX_OPEN_TICKS, MAX_TICK_INTERVAL,
-    MIN_TICK_INTERVAL, TICKS_IN_FLIGHT, compute_hop_bound,
+    EMPTY_BATCH_INTERVAL, MAX_HOP_BOUND, MAX_LATE_BOUND, MAX_OPEN_TICKS, MAX_STARVED_INTERVAL,
+    MAX_TICK_INTERVAL, MIN_TICK_INTERVAL, TICKS_IN_FLIGHT, compute_hop_bound,
 };
 use crate::{MILLISECOND, Micros, Settings};
 use std::ops::RangeInclusive;
@@ -51,9 +52,12 @@ pub(crate) struct TickClock {
     updated_at: Micros,
     /// The mean time from a tick's start until it is applied.
     latency: Micros,
+    /// The 3 hops of a tick. It follows a link's queue before any tick that waits in it is applied.
+    min_latency: Micros,
     /// The hop bound that this replica's own links call for.
     own_hop_bound: Micros,
     pub(crate) late_bound: LateBound,
+    pub(crate) starvation: Starvation,
     /// How far exclusions of this replica's sets raise `own_hop_bound`. It is relative to the bound
     /// for a quorum, because faulty peers can raise that during a partition.
     extension: u64,
@@ -89,8 +93,10 @@ impl TickClock {
             position: 0,
             updated_at: now,
             latency: 0,
+            min_latency: 0,
             own_hop_bound: settings.min_hop_bound_us,
             late_bound: LateBound::default(),
+            starvation: Starvation::new(settings.min_hop_bound_us),
             extension: 0,
             excess_round_trip: 0,
             extended_tick: 0,
@@ -152,7 +158,9 @@ impl TickClock {
         tick.is_multiple_of((EMPTY_BATCH_INTERVAL / self.interval).next_power_of_two())
     }
 
-    pub(crate) fn record_latency(&mut self, latency: Micros) {
+    /// Records that a tick was applied after `latency`, at a median `round_trip` to a quorum.
+    pub(crate) fn record_latency(&mut self, now: Micros, latency: Micros, round_trip: Micros) {
+        (self.starvation).record_tick(now, latency, self.interval, round_trip);
         let sample = latency.min(TICKS_IN_FLIGHT * MAX_TICK_INTERVAL);
         self.latency = (self.latency * (LATENCY_WEIGHT - 1) + sample) / LATENCY_WEIGHT;
     }
@@ -189,13 +197,17 @@ impl TickClock {
         // A distant peer learns of a decision late, and must send its next sets early.
         let distant_interval = self.excess_round_trip / (MAX_OPEN_TICKS - TICKS_IN_FLIGHT);
         // Each tick can add a batch, so execution is also given at most `TICKS_IN_FLIGHT` at once.
-        let latency = self.latency.max(self.queued_batch_count * self.interval);
-        let paced_interval = self.paced_interval.clamp(
-            self.interval / PACE_FALL_FACTOR,
-            self.interval + self.interval / PACE_RISE_DIVISOR,
-        );
+        let latency =
+            (self.latency.max(self.min_latency)).max(self.queued_batch_count * self.interval);
+        let paced_interval = (self.starvation)
+            .extend_pace(self.paced_interval, self.measured_bound)
+            .clamp(
+                self.interval / PACE_FALL_FACTOR,
+                self.interval + self.interval / PACE_RISE_DIVISOR,
+            );
         let target = self
-            .limit_interval((paced_interval.max(distant_interval)).max(latency / TICKS_IN_FLIGHT));
+            .limit_interval((paced_interval.max(distant_interval)).max(latency / TICKS_IN_FLIGHT))
+            .max(self.starvation.compute_min_interval());
         (self.interval * (INTERVAL_WEIGHT - 1) + target) / INTERVAL_WEIGHT
     }
 
@@ -207,6 +219,8 @@ impl TickClock {
     /// midpoint of the clocks. Those readings are one hop old, so with
     /// whole steps any jump of the clocks would return after every hop, and never decay.
     pub(crate) fn synchronize(&mut self, now: Micros, peers: &Peers, quorum_round_trip: Micros) {
+        self.starvation.record_needs(now, peers);
+        self.min_latency = quorum_round_trip * 3 / 2;
         let longest_round_trip = peers.compute_longest_round_trip(now);
         // A faulty peer can claim a new distance at any time, and a sudden rise of the interval skews the clocks.
         let excess =
@@ -274,7 +288,8 @@ impl TickClock {
         if positions.len() >= AGREEMENT_QUORUM {
             self.position = self.position.midpoint(find_midpoint(&positions));
             // A replica that kept its own minimum would fall behind, and its sets would be late.
-            self.interval = find_midpoint(&intervals).clamp(MIN_TICK_INTERVAL, MAX_TICK_INTERVAL);
+            self.interval =
+                find_midpoint(&intervals).clamp(MIN_TICK_INTERVAL, MAX_STARVED_INTERVAL);
         }
     }
 
@@ -284,6 +299,8 @@ impl TickClock {
             sent_at: self.updated_at,
             clock_position: self.position,
             tick_interval_us: self.compute_own_interval() as u32,
+            needed_interval_ms: (self.starvation.compute_own_need() / MILLISECOND) as u8,
+            wake_delay_us: self.starvation.wake_delay as u16,
             hop_bound_us: self.own_hop_bound as u32,
             late_bound_us: self.late_bound.get_bound() as u32,
             applied_bound_us: self.hop_bound as u32,

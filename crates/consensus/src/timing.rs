@@ -15,15 +15,15 @@
 //! - **I:** The pace, or if that is more a tenth of a tick's latency or of the ticks whose batches
 //!   wait for execution, up to 32 ms, or up to 9 ms for a distant peer; the midpoint of the third
 //!   highest and third lowest among the replicas. Beyond 24 open ticks it doubles every 2.
-//! - **Heartbeats:** Every 10 ms, or in the packets of sets if the pace is 7.5 to 10 ms. An idle
-//!   cluster has one per tick.
+//!   A replica that lacks processor time raises it up to 128 ms: see `starvation`.
+//! - **Heartbeats:** Every 10 ms, or from an I of 7.5 ms on in the packets of sets, and every 40 ms.
 //! - **Tick clock:** With each heartbeat it moves halfway to the midpoint of the third highest and
 //!   third lowest clocks. A replica with a longer Δ sends sets earlier, and echoes by the third
 //!   lowest that the replicas state to wait for, since liars can tell each another bound.
 //! - **T:** The fifth earliest sending time among the sets that arrived. The first two deadlines
-//!   are at least Δ/4 after the fifth set or echo.
+//!   are at least Δ/4 after the fifth set or echo, and after a starved replica's echo that all sets need.
 //!
-//! Faulty replicas can raise I to 9 ms. They cannot raise Δ, but on unequal links can lower it by
+//! Faulty replicas can double I while they delay no tick. They cannot raise Δ, but on unequal links can lower it by
 //! claiming to be near, until exclusions raise it again.
 
 use crate::{MILLISECOND, Micros, SECOND};
@@ -48,7 +48,7 @@ pub const MAX_LEAD_TICKS: u64 = 2 * MAX_OPEN_TICKS;
 /// How far a replica may be behind its peers, or its disk behind its clock, while it takes part.
 pub const WINDOW_TICKS: u64 = 128;
 
-/// A batch of such a tick gets a certificate for observers, who so wait 128 ms under load.
+/// A batch of such a tick gets a certificate for observers, who so wait 128 to 256 ms under load.
 pub const FINALITY_TICKS: u64 = PERIOD_TICKS / 4;
 
 /// Logical time advances only with batches, so without inputs they are 1 to 2 times this far apart.
@@ -60,15 +60,19 @@ pub const TICKS_IN_FLIGHT: u64 = 10;
 
 /// The shortest tick interval that a replica may propose.
 pub const MIN_TICK_INTERVAL: Micros = 500;
-/// The longest tick interval. The open ticks then cover the deadline.
+/// The longest tick interval while the replicas keep up. The open ticks then cover the deadline.
 pub const MAX_TICK_INTERVAL: Micros = 32 * MILLISECOND;
+/// The longest one while a needed replica lacks processor time. It uses an eighth of the deadline.
+pub const MAX_STARVED_INTERVAL: Micros = 4 * MAX_TICK_INTERVAL;
 
 /// A cluster without an input for this long is idle. Every running device sends more often.
 pub const IDLE_TIMEOUT: Micros = 3 * SECOND;
 
 /// Heartbeats align the tick clocks and measure the links. The last `ROUND_TRIP_SAMPLE_COUNT` of
-/// them decide the hop bound, so it follows a change within about 100 ms.
+/// them decide the hop bound, so it follows a change within about 100 ms or 10 ticks.
 pub const HEARTBEAT_INTERVAL: Micros = 10 * MILLISECOND;
+/// At longer tick intervals they go with the sets, but at least this often.
+pub const MAX_HEARTBEAT_INTERVAL: Micros = MAX_TICK_INTERVAL * 5 / 4;
 /// See [`HEARTBEAT_INTERVAL`].
 pub const ROUND_TRIP_SAMPLE_COUNT: usize = 15;
 
@@ -79,6 +83,11 @@ pub const MAX_HOP_BOUND: Micros = 256 * MILLISECOND;
 pub const MAX_RAPID_LATE_BOUND: Micros = 112 * MILLISECOND;
 /// The highest hop bound. An echo then has a whole [`VOTE_LIFETIME`] for its round trip.
 pub const MAX_LATE_BOUND: Micros = VOTE_LIFETIME * 3 / 4;
+
+/// A tick waits this multiple of a starved peer's wake-up delay for an echo that all sets need.
+pub const ECHO_DELAY_FACTOR: Micros = 16;
+/// But at most this long, a quarter of the deadline, since a liar can claim to be that peer.
+pub const MAX_ECHO_DELAY: Micros = 250 * MILLISECOND;
 
 /// A peer without a heartbeat for this long is left out of the clock and the hop bound. It exceeds
 /// the time slices and disk stalls of a busy machine, and leaves most of the deadline.
@@ -113,6 +122,10 @@ pub const SHED_DURATION: Micros = 2 * SECOND;
 /// A replica that has executed this much less than 3 peers asks them for results. A device resends
 /// after 250 ms, so the lag is known by then.
 pub const MAX_EXECUTION_LAG: Micros = SILENCE_TIMEOUT / 2;
+
+/// A replica that has applied this much less than 3 peers lists no recent unchanged reports. Most are
+/// already final, and their listings would cost every replica time.
+pub const MAX_LISTING_LAG: Micros = 100 * MILLISECOND;
 
 /// A peer that sent an invalid signature is ignored for this long, which limits the verifications
 /// that it wastes to 10 batches a second, and hardly delays a repaired replica.

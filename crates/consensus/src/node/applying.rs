@@ -14,6 +14,7 @@ use crate::timing::{
     FIRST_TICK, LAST_PREDECESSOR_TICK, PERIOD_TICKS, WINDOW_TICKS, compute_tick_timeout,
 };
 use crate::{LogRecord, Micros};
+use std::ops::Range;
 use vumara_protocol::{
     AGREEMENT_QUORUM, BatchId, Certificate, InputHeader, ReplicaId, ReplicaMask, Statement, Vote,
 };
@@ -106,7 +107,8 @@ impl Node {
             self.elapsed_clock.record_applied_set(set);
         }
         if let Some(started_at) = tick.started_at {
-            self.clock.record_latency(now.saturating_sub(started_at));
+            self.clock
+                .record_latency(now, now.saturating_sub(started_at), self.pace.round_trip);
         }
         self.cursors.split_tick_count += u64::from(tick.get_highest_ballot() > 2);
         self.cursors.applied_at = now;
@@ -278,6 +280,21 @@ impl Node {
             false => applied_tick,
         };
         self.lister.window.complete_through(now, completed_tick);
+        let blocked_ticks = self.find_blocked_ticks();
+        (self.lister.window).record_blocked_ticks(now, blocked_ticks);
+    }
+
+    /// Returns the ticks from the first undecided one on that have decided this replica's set.
+    fn find_blocked_ticks(&self) -> Range<u64> {
+        let find_first_undecided = |start: u64, owners: ReplicaMask| {
+            let is_decided = |number: &u64| {
+                (self.ticks.get_tick(*number))
+                    .is_some_and(|tick| owners.iter().all(|owner| tick.has_decision(owner)))
+            };
+            start + (start..).take_while(is_decided).count() as u64
+        };
+        let start = find_first_undecided(self.ledger.get_applied_tick() + 1, ReplicaMask::ALL);
+        start..find_first_undecided(start, ReplicaMask::of(self.identity.replica))
     }
 
     /// Returns the last applied tick whose inputs do not wait for execution.

@@ -78,8 +78,6 @@ struct Cursors {
     abstained_tick: u64,
     /// The voters at the last poll, including this replica.
     voters: ReplicaMask,
-    /// See [`Pace::is_idle`], at the last heartbeat.
-    is_idle: bool,
     heartbeat_sent_at: Option<Micros>,
     repaired_at: Micros,
     /// By peer, when its next proof of a checkpoint may be verified.
@@ -315,6 +313,7 @@ impl Node {
     /// Does all the work that is possible at `now`, and returns the actions to perform in order.
     #[must_use]
     pub fn poll(&mut self, now: Micros) -> Vec<Action> {
+        (self.clock.starvation).record_poll(now, self.outbox.get_deadline());
         self.outbox.clear_timers();
         // `now` may precede the arrival of this poll's messages, but not of the last one's.
         (self.height_ages)

@@ -6,8 +6,8 @@ use crate::outbox::Deferred;
 use crate::ranking::{ReplicaList, find_third_highest};
 use crate::tick::{Context, Role, Tick};
 use crate::timing::{
-    ANSWER_TIMEOUT, HEARTBEAT_INTERVAL, MAX_EXECUTION_LAG, MAX_OPEN_TICKS, SILENCE_TIMEOUT,
-    TICKS_IN_FLIGHT, WINDOW_TICKS, compute_stall_timeout,
+    ANSWER_TIMEOUT, HEARTBEAT_INTERVAL, MAX_EXECUTION_LAG, MAX_HEARTBEAT_INTERVAL, MAX_LISTING_LAG,
+    MAX_TICK_INTERVAL, SILENCE_TIMEOUT, TICKS_IN_FLIGHT, WINDOW_TICKS, compute_stall_timeout,
 };
 use crate::{Action, LogRecord, Micros, RelayCommand};
 use std::sync::Arc;
@@ -18,6 +18,8 @@ use vumara_protocol::{
 /// Ticks stay in memory until a period's certificate replaces them, so at most this many may pass
 /// without one.
 pub(super) const MAX_UNCERTIFIED_TICKS: u64 = 16 * WINDOW_TICKS;
+/// A set takes a heartbeat along if the last one is at least this old.
+const MIN_SHARED_HEARTBEAT_INTERVAL: Micros = HEARTBEAT_INTERVAL * 3 / 4;
 
 impl Node {
     /// Performs the effects whose records have become durable.
@@ -171,7 +173,7 @@ impl Node {
                 .pipeline
                 .execution
                 .count_queued_batches(committed_height);
-            self.choose_pace(now);
+            self.choose_pace(now, live);
             (self.clock).synchronize(now, &self.peers, self.peers.compute_quorum_round_trip(live));
             self.clock.advance(now, ticks);
             self.send_heartbeats(now);
@@ -191,17 +193,16 @@ impl Node {
         self.outbox.wake_at(self.clock.get_next_listing_time());
     }
 
-    fn choose_pace(&mut self, now: Micros) {
+    fn choose_pace(&mut self, now: Micros, live: &[ReplicaId]) {
         let applied_tick = self.ledger.get_applied_tick();
         let is_starting = self.participation.get_nonce().is_some()
             || (self.peers.iter_heartbeats(now)).any(|(_, it)| it.restart_nonce.is_some());
         if is_starting || self.ledger.get_tip().is_none() {
-            self.pace.accelerate_through(applied_tick + MAX_OPEN_TICKS);
+            self.pace.record_start(applied_tick);
         }
-        (self.pace).record_voters(applied_tick, self.peers.find_voters(now));
+        self.pace.round_trip = self.peers.get_median_quorum_round_trip(live);
         (self.pace).accelerate_through(self.pipeline.find_last_key_change_tick());
         (self.pace).accelerate_through(self.upgrades.get_last_tick().unwrap_or(0));
-        self.cursors.is_idle = self.pace.is_idle(now, applied_tick);
         let waiting_time = self.get_waiting_time(now);
         self.lister.saturation.record_waiting_time(waiting_time);
         self.pace.load_interval = self.lister.saturation.compute_load_interval();
@@ -210,22 +211,19 @@ impl Node {
         self.clock.is_saturated = self.lister.saturation.is_saturated();
     }
 
-    /// If the pace is about the heartbeat interval, each set takes a heartbeat along. That saves a
-    /// packet per peer, and a wake-up at either end.
+    /// If the ticks are long enough, each set takes a heartbeat along. That saves a packet per peer,
+    /// and a wake-up at either end.
     fn may_send_heartbeats_with_set(&self, now: Micros) -> bool {
-        const MIN_INTERVAL: Micros = HEARTBEAT_INTERVAL * 3 / 4;
-        self.clock.paced_interval >= MIN_INTERVAL
-            && (MIN_INTERVAL..self.get_heartbeat_interval()).contains(&self.clock.interval)
+        self.clock.interval >= MIN_SHARED_HEARTBEAT_INTERVAL
             && self.clock.get_listing_tick() > self.cursors.listed_tick
-            && (self.cursors.heartbeat_sent_at).is_some_and(|time| now >= time + MIN_INTERVAL)
+            && (self.cursors.heartbeat_sent_at)
+                .is_some_and(|time| now >= time + MIN_SHARED_HEARTBEAT_INTERVAL)
     }
 
-    /// An idle cluster has no heartbeats between its ticks.
+    /// The next set normally comes earlier.
     fn get_heartbeat_interval(&self) -> Micros {
-        match self.cursors.is_idle {
-            true => HEARTBEAT_INTERVAL.max(self.clock.interval + self.clock.interval / 4),
-            false => HEARTBEAT_INTERVAL,
-        }
+        (self.clock.interval + self.clock.interval / 4)
+            .clamp(HEARTBEAT_INTERVAL, MAX_HEARTBEAT_INTERVAL)
     }
 
     fn get_heartbeat_deadline(&self) -> Micros {
@@ -239,7 +237,9 @@ impl Node {
         let lag_ticks =
             (self.get_peers_executed_tick(now, MATCH_QUORUM)).saturating_sub(executed_tick);
         // Under overload every device resends, and relaying would only take time from execution.
-        if lag_ticks > MAX_EXECUTION_LAG / self.clock.interval && !self.lister.is_overloaded() {
+        if lag_ticks > MAX_EXECUTION_LAG / self.clock.interval.min(MAX_TICK_INTERVAL)
+            && !self.lister.is_overloaded()
+        {
             (self.outbox).push_action(Action::Relay(RelayCommand::ReportLag));
         }
         let heartbeat = Heartbeat {
@@ -272,6 +272,14 @@ impl Node {
         }
     }
 
+    /// If this replica lags, returns from when on its inputs may be in ticks that only its peers have applied.
+    fn find_lag_start(&self, now: Micros) -> Option<Micros> {
+        let lag_count =
+            (self.get_peers_applied_tick(now)).saturating_sub(self.ledger.get_applied_tick());
+        (lag_count > (MAX_LISTING_LAG / self.clock.interval).max(1))
+            .then(|| now.saturating_sub(self.get_waiting_time(now) + SILENCE_TIMEOUT))
+    }
+
     /// Sends the sets that are due. If there are several, the inputs go into the last one, because
     /// the peers may have stopped waiting for the others.
     pub(super) fn send_sets(&mut self, now: Micros) {
@@ -289,6 +297,7 @@ impl Node {
             if is_sent || self.participation.get_role(tick) != Role::Participant {
                 continue;
             }
+            self.lister.lag_start = self.find_lag_start(now);
             let nonces = (self.peers.iter_heartbeats(now))
                 .filter_map(|(_, heartbeat)| heartbeat.restart_nonce);
             let set = Arc::new(InputSet {
@@ -296,7 +305,7 @@ impl Node {
                 owner: own,
                 wall_clock_ms: self.wall_clock.read_ms(now),
                 aged_height: self.height_ages.get_aged_height(),
-                takes_share: self.pipeline.is_current(),
+                takes_share: self.pipeline.is_current() && self.lister.lag_start.is_none(),
                 version: SetVersion::V5(OwnerStatement {
                     elapsed_clock_ms: self.elapsed_clock.read_ms(now),
                     is_stalled: self.elapsed_clock.is_stalled(now),
@@ -335,6 +344,7 @@ impl Node {
             set_sizes: self.lister.set_sizes,
             nearest_peers: live,
             voting_peers: self.peers.find_voters(now),
+            echo_delays: self.peers.list_echo_delays(now),
             outbox: &mut self.outbox,
             forgers: ReplicaMask::default(),
             deadline: Micros::MAX,

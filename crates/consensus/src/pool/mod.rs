@@ -76,6 +76,8 @@ pub(crate) struct Pool {
     pub(crate) shed_count: u64,
     /// The inputs without priority that got their turn with the last set.
     pub(crate) admitted_count: usize,
+    /// The next set may have this multiple of [`Limits::max_set_inputs`], within the same bytes.
+    pub(crate) set_limit_factor: usize,
 }
 
 impl Pool {
@@ -95,6 +97,7 @@ impl Pool {
             urgent_turns: VecDeque::new(),
             shed_count: 0,
             admitted_count: 0,
+            set_limit_factor: 1,
         };
         pool.grow_to(roster.device_count() as usize);
         pool

@@ -3,9 +3,9 @@
 use super::entry::{Entry, Flag, State, get_period};
 use super::share::MAX_TURN;
 use super::{PRIORITY_QUEUES, Pool, Queue, get_slot};
-use crate::Micros;
 use crate::listing_window::{REQUEST_WEIGHT, SetBudget};
 use crate::timing::{PERIOD_TICKS, SHED_DURATION, TICKS_IN_FLIGHT};
+use crate::{MAX_SET_INPUTS, Micros};
 use vumara_protocol::prefetch::PREFETCH_DISTANCE;
 use vumara_protocol::{InputHeader, InputKind, InputRef, PackedInputs};
 
@@ -185,7 +185,9 @@ impl Pool {
         tick: u64,
         mut budget: SetBudget,
     ) -> (PackedInputs, usize) {
-        budget.input_count = budget.input_count.min(self.limits.max_set_inputs);
+        let max_count = (self.set_limit_factor * self.limits.max_set_inputs).min(MAX_SET_INPUTS);
+        budget.input_count = budget.input_count.min(max_count);
+        budget.byte_count = budget.byte_count.min(self.limits.max_set_bytes / 2);
         let deferred_count = self.admit_arrivals(tick, budget);
         // Multiples of the golden ratio spread consecutive ticks evenly over the slots.
         let fraction = (tick.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;

@@ -20,7 +20,7 @@ mod statements;
 mod summary;
 mod voting;
 
-use crate::agreement::Decision;
+use crate::agreement::{Decision, NOTARIZATION_QUORUM};
 use crate::coordination::Intents;
 use crate::live_votes::{VoteId, compute_vote_id};
 use crate::message::{InputSet, MAX_STATEMENTS_PER_MESSAGE, Message};
@@ -60,6 +60,8 @@ pub(crate) struct Context<'a> {
     pub(crate) nearest_peers: &'a [ReplicaId],
     /// Those of them that are not starting.
     pub(crate) voting_peers: ReplicaMask,
+    /// See [`crate::peers::Peers::list_echo_delays`].
+    pub(crate) echo_delays: [Micros; REPLICA_COUNT],
     pub(crate) outbox: &'a mut Outbox,
     /// Collects the peers that sent invalid signatures.
     pub(crate) forgers: ReplicaMask,
@@ -114,6 +116,10 @@ pub(crate) struct Tick {
     echo_senders: ReplicaMask,
     /// Once 5 echoes have arrived, the start of the tick and the time of the fifth.
     echo_quorum_at: Option<(Micros, Micros)>,
+    /// Whether a peer has abstained, which can leave any number of sets without a notarization.
+    has_abstention: bool,
+    /// Since when this replica has not waited for the echo of a starved one.
+    needed_echoes_at: Option<Micros>,
     /// The end of the second round, by the hop bound of the last step.
     acceptance_deadline: Option<Micros>,
     /// When this replica last signed a vote.
@@ -132,6 +138,8 @@ impl Tick {
             statements: Statements::new(),
             echo_senders: ReplicaMask::default(),
             echo_quorum_at: None,
+            has_abstention: false,
+            needed_echoes_at: None,
             acceptance_deadline: None,
             voted_at: 0,
             progress: Default::default(),
@@ -188,6 +196,7 @@ impl Tick {
         }
         if statement.claim == Claim::Abstain {
             if is_direct {
+                self.has_abstention = true;
                 self.sets.record_heard(now, sender, hop);
             }
             return;
@@ -256,15 +265,13 @@ impl Tick {
             self.echo_quorum_at = Some((start, context.now));
             self.statements.request_verification();
         }
-        self.acceptance_deadline = self.echo_quorum_at.map(|(start, quorum_at)| {
-            (start + 2 * context.hop_bound).max(quorum_at + context.hop_bound / 4)
-        });
         self.statements.discard_expired(context.now);
         // One forgery per poll is verified, however many ticks have one.
         self.statements.discard_unverified(context.forgers);
-        let has_echo_quorum = self.acceptance_deadline.is_some();
+        let has_echo_quorum = self.echo_quorum_at.is_some();
         let forgers = (self.statements).verify_needed(&context.identity.cluster, has_echo_quorum);
         context.forgers = context.forgers.union(forgers);
+        self.update_acceptance_deadline(context);
         if !self.awaits_echoes(context) {
             self.relay_notarizations(context);
         }
@@ -272,6 +279,26 @@ impl Tick {
         self.request_logged_sets(context);
         self.cast_votes(context);
         self.forward_decisions(context);
+    }
+
+    /// On a timely network, the 5 correct sets are notarized in the second round. If 5 echoes notarize
+    /// under 4 sets, liars may have sent 2 of them, and every set then needs the echo of a starved replica.
+    fn update_acceptance_deadline(&mut self, context: &mut Context<'_>) {
+        let Some((start, quorum_at)) = self.echo_quorum_at else {
+            return;
+        };
+        let end = self.needed_echoes_at.unwrap_or_else(|| {
+            let accepted = ReplicaId::all().filter(|owner| self.statements.is_accepted(*owner));
+            let may_need_echo = accepted.count() < NOTARIZATION_QUORUM
+                && !self.has_abstention
+                && context.role == Role::Participant;
+            let missing = (self.echo_senders.complement().iter()).filter(|_| may_need_echo);
+            let delay = missing.map(|peer| context.echo_delays[peer.index()]).max();
+            context.now.max(quorum_at + delay.unwrap_or(0))
+        });
+        self.needed_echoes_at = context.is_due(end).then_some(end);
+        self.acceptance_deadline =
+            Some((start + 2 * context.hop_bound).max(end + context.hop_bound / 4));
     }
 
     fn send_echo(&mut self, context: &mut Context<'_>) {

@@ -18,5 +18,6 @@ mod state_transfer;
 mod successive_liars;
 mod support;
 mod switches;
+mod throttled_replicas;
 mod tick_cost;
 mod upgrades;

@@ -9,7 +9,7 @@ use vumara_simulator::{
     Behaviour, Check, Config, Effect, Fault, MILLISECOND, Micros, SECOND, Simulation,
 };
 
-/// The bound of `docs/design.md` on one answer, for four sites and any 2 liars.
+/// The longest wait for one answer on four sites beside any 2 liars. `docs/design.md` allows 120 ms.
 const ROUND_US: Micros = 113 * MILLISECOND;
 const PERMISSION_LIFETIME_MS: u64 = 6_000;
 /// Both can reach position 5, whose sensor is on another client than theirs.
@@ -98,7 +98,7 @@ impl Cluster {
     /// Cuts the follower's radio for `duration_ms`, just after an answer.
     fn pass_tunnel(&mut self, duration_ms: u64) {
         self.simulation.set_destination(FOLLOWER, 5);
-        self.run_for_ms(100);
+        self.simulation.run_for(ROUND_US);
         let tunnel = self.simulation.begin_fault(Fault::DeviceIsolation {
             client_index: FOLLOWER_CLIENT_INDEX,
             replicas: ReplicaMask::ALL,

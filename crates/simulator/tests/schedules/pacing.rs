@@ -51,7 +51,10 @@ fn burst_after_an_idle_period_keeps_the_bound_beside_2_liars() {
         ..Strategy::LATE_ECHO
     };
     // The measurement omits the last hop to the device.
-    for (profile, limit_ms) in [(Profile::OneSite, 75), (Profile::FourSites, 145)] {
+    for (profile, limit_ms, pace_us) in [
+        (Profile::OneSite, 75, 8_000),
+        (Profile::FourSites, 145, 16_000),
+    ] {
         let mut cluster = start_cluster(profile);
         let excluded_count = count_exclusions(&cluster);
         let faults = wait_until_idle(&mut cluster);
@@ -68,7 +71,7 @@ fn burst_after_an_idle_period_keeps_the_bound_beside_2_liars() {
         println!("wait_ms={wait_ms} limit_ms={limit_ms}");
         assert!(wait_ms <= limit_ms);
         let interval_us = cluster.get_status(A).tick_interval_us;
-        assert!(interval_us < 11_000, "interval_us={interval_us}");
+        assert!(interval_us < pace_us + 3_000, "interval_us={interval_us}");
         assert_eq!(count_exclusions(&cluster), excluded_count);
         reconnect_and_finish(cluster, faults);
     }

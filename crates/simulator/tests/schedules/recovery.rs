@@ -2,7 +2,7 @@
 
 use crate::agreement::{create_echo, create_votes, inject_set};
 use crate::support::*;
-use vumara_adversary::peer::{PeerFault, Strategy};
+use vumara_adversary::peer::{HeartbeatLies, PeerFault, Strategy};
 use vumara_consensus::Phase;
 use vumara_consensus::agreement::get_coordinator;
 use vumara_consensus::coordination::FIRST_COORDINATED_BALLOT;
@@ -18,9 +18,17 @@ fn is_echo(message: &Message) -> bool {
 /// X and Y claim to be far away, so the extension could double the bound.
 #[test]
 fn sets_that_one_outage_excludes_extend_the_hop_bound_once() {
-    let mut cluster = Cluster::start(create_site_config(20, &[X, Y]));
+    let mut config = create_site_config(20, &[X, Y]);
+    // Distance doubles it, and the outage then covers 15 ticks.
+    config.settings.tick_interval_us = 4 * MILLISECOND;
+    let mut cluster = Cluster::start(config);
     let strategy = Strategy {
         period_ticks: u16::MAX,
+        // If they claimed to be starved, the ticks would wait until the outage has ended.
+        heartbeats: HeartbeatLies {
+            tick_interval_us: None,
+            ..Strategy::LATE_ECHO.heartbeats
+        },
         ..Strategy::LATE_ECHO
     };
     cluster.begin_attack(&[X, Y], PeerFault::Adaptive(strategy));
