@@ -34,10 +34,10 @@ use switches::Switches;
 use tickets::Tickets;
 use vumara_authority::{
     Authority, BlockId, ChangeConflict, Command, CommandHeader, CommandReply, Configuration,
-    Creation, Detection, DispatcherId, MAX_PATH_LENGTH, Outcome, Passage, Recovery, Report,
-    Request, SegmentId, SensorState, Serial, Snapshot, Succession, SwitchReply, SwitchReport,
-    SwitchReportHeader, Texts, TrainId, TrainRecord, TrainReply, TrainStatus, Withholding,
-    iter_with_later_block, prefetch_counts, prefetch_value,
+    Creation, Detection, DispatcherId, HeldBlock, MAX_PATH_LENGTH, Outcome, Passage, Recovery,
+    Report, Request, SegmentId, SensorState, Serial, Snapshot, Succession, SwitchReply,
+    SwitchReport, SwitchReportHeader, Texts, TrainId, TrainRecord, TrainReply, TrainStatus,
+    Withholding, iter_with_later_block, prefetch_counts, prefetch_value,
 };
 use withholdings::Withholdings;
 use yields::YieldOrders;
@@ -303,6 +303,16 @@ impl Authority for BitsetAuthority {
         timestamp_ms: u64,
         request: &Request,
     ) -> TrainReply {
+        self.apply_request_with_buffer(train, timestamp_ms, request, Vec::new())
+    }
+
+    fn apply_request_with_buffer(
+        &mut self,
+        train: TrainId,
+        timestamp_ms: u64,
+        request: &Request,
+        buffer: Vec<HeldBlock>,
+    ) -> TrainReply {
         let judged_ms = timestamp_ms.max(self.time_ms);
         let result = self.run_request(train, judged_ms, request);
         if let Some(word) = self.unconfirmed_trains.get_mut(train.0 as usize / 64) {
@@ -312,6 +322,7 @@ impl Authority for BitsetAuthority {
             train,
             judged_ms,
             result.map_or_else(Outcome::Refused, Outcome::Accepted),
+            buffer,
         )
     }
 
@@ -330,7 +341,7 @@ impl Authority for BitsetAuthority {
     }
 
     fn continue_session(&self, train: TrainId) -> TrainReply {
-        let mut reply = self.build_reply(train, self.time_ms, Outcome::Described);
+        let mut reply = self.build_reply(train, self.time_ms, Outcome::Described, Vec::new());
         for held in &mut reply.authority {
             if held.detection == Detection::Clear {
                 held.detection = Detection::Unknown;

@@ -177,6 +177,7 @@ impl BitsetAuthority {
         train: TrainId,
         judged_ms: u64,
         outcome: Outcome,
+        mut authority: Vec<HeldBlock>,
     ) -> TrainReply {
         let record = &self.trains[train.0 as usize];
         let blocks = self.list_blocks(&record.path);
@@ -212,7 +213,8 @@ impl BitsetAuthority {
             is_stopped: has_bit(stopped, index),
             is_on_sight: has_bit(on_sight, index),
         };
-        let mut authority: Vec<_> = record.path.iter().enumerate().map(describe_block).collect();
+        authority.clear();
+        authority.extend(record.path.iter().enumerate().map(describe_block));
         let mut apply_ceiling = |index: usize, ceiling_kmh| {
             let limit_kmh = &mut authority[index].speed_limit_kmh;
             *limit_kmh = select_lower_limit(*limit_kmh, Some(ceiling_kmh));

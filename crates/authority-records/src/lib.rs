@@ -30,7 +30,7 @@ mod withholdings;
 
 use vumara_authority::{
     Authority, ChangeConflict, Command, CommandHeader, CommandReply, Configuration, Detection,
-    DispatcherId, Outcome, Recovery, Report, Request, SensorState, Snapshot, Succession,
+    DispatcherId, HeldBlock, Outcome, Recovery, Report, Request, SensorState, Snapshot, Succession,
     SwitchReply, SwitchReport, SwitchReportHeader, TrainId, TrainReply, Withholding,
     iter_with_later_block,
 };
@@ -112,6 +112,16 @@ impl Authority for State {
         timestamp_ms: u64,
         request: &Request,
     ) -> TrainReply {
+        self.apply_request_with_buffer(train, timestamp_ms, request, Vec::new())
+    }
+
+    fn apply_request_with_buffer(
+        &mut self,
+        train: TrainId,
+        timestamp_ms: u64,
+        request: &Request,
+        buffer: Vec<HeldBlock>,
+    ) -> TrainReply {
         let judged_at_ms = timestamp_ms.max(self.time_ms);
         let outcome = match requests::plan_request(self, train, request) {
             Ok(accepted) => Outcome::Accepted(requests::commit_request(
@@ -122,7 +132,7 @@ impl Authority for State {
             )),
             Err(refusal) => Outcome::Refused(refusal),
         };
-        replies::build_train_reply(self, train, judged_at_ms, outcome)
+        replies::build_train_reply(self, train, judged_at_ms, outcome, buffer)
     }
 
     fn open_session(&mut self, train: TrainId) -> TrainReply {
@@ -141,7 +151,8 @@ impl Authority for State {
     }
 
     fn continue_session(&self, train: TrainId) -> TrainReply {
-        let mut reply = replies::build_train_reply(self, train, self.time_ms, Outcome::Described);
+        let mut reply =
+            replies::build_train_reply(self, train, self.time_ms, Outcome::Described, Vec::new());
         for held_block in &mut reply.authority {
             if held_block.detection == Detection::Clear {
                 held_block.detection = Detection::Unknown;

@@ -19,6 +19,7 @@ pub fn build_train_reply(
     train: TrainId,
     judged_at_ms: u64,
     outcome: Outcome,
+    mut authority: Vec<HeldBlock>,
 ) -> TrainReply {
     let record = state.trains.get_record(train);
     let mut unconfirmed_mask = 0;
@@ -68,16 +69,13 @@ pub fn build_train_reply(
         }
         held_block
     };
+    authority.clear();
+    authority.extend(record.path.iter().enumerate().map(describe_segment));
     TrainReply {
         outcome,
         is_removed: !record.is_active(),
         stop_order: state.restrictions.find_stop_order(train),
-        authority: record
-            .path
-            .iter()
-            .enumerate()
-            .map(describe_segment)
-            .collect(),
+        authority,
         unconfirmed_mask,
     }
 }

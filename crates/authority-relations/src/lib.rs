@@ -26,7 +26,7 @@ mod yields;
 
 use vumara_authority::{
     Authority, ChangeConflict, Command, CommandHeader, CommandReply, Configuration, Detection,
-    DispatcherId, Outcome, Recovery, Report, Request, SensorState, Snapshot, Succession,
+    DispatcherId, HeldBlock, Outcome, Recovery, Report, Request, SensorState, Snapshot, Succession,
     SwitchReply, SwitchReport, SwitchReportHeader, TrainId, TrainReply, Withholding,
     prefetch_value,
 };
@@ -127,6 +127,16 @@ impl Authority for Database {
         timestamp_ms: u64,
         request: &Request,
     ) -> TrainReply {
+        self.apply_request_with_buffer(train, timestamp_ms, request, Vec::new())
+    }
+
+    fn apply_request_with_buffer(
+        &mut self,
+        train: TrainId,
+        timestamp_ms: u64,
+        request: &Request,
+        buffer: Vec<HeldBlock>,
+    ) -> TrainReply {
         let judged_at_ms = timestamp_ms.max(self.time_ms);
         let outcome = self
             .execute_request(train, judged_at_ms, request)
@@ -134,7 +144,7 @@ impl Authority for Database {
         if let Outcome::Accepted(_) = outcome {
             self.unconfirmed.delete(train);
         }
-        self.select_train_reply(train, judged_at_ms, outcome)
+        self.select_train_reply(train, judged_at_ms, outcome, buffer)
     }
 
     fn open_session(&mut self, train: TrainId) -> TrainReply {
@@ -152,7 +162,8 @@ impl Authority for Database {
     }
 
     fn continue_session(&self, train: TrainId) -> TrainReply {
-        let mut reply = self.select_train_reply(train, self.time_ms, Outcome::Described);
+        let mut reply =
+            self.select_train_reply(train, self.time_ms, Outcome::Described, Vec::new());
         (reply.authority.iter_mut())
             .filter(|held| held.detection == Detection::Clear)
             .for_each(|held| held.detection = Detection::Unknown);

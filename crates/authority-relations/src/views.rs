@@ -230,6 +230,7 @@ impl Database {
         train: TrainId,
         judged_at_ms: u64,
         outcome: Outcome,
+        mut authority: Vec<HeldBlock>,
     ) -> TrainReply {
         let held = self.holds.select(train);
         let mut unconfirmed_mask = 0;
@@ -257,7 +258,8 @@ impl Database {
                     && self.permits.contains(train, &block),
             }
         };
-        let mut authority: Vec<_> = held.iter().map(join_block).collect();
+        authority.clear();
+        authority.extend(held.iter().map(join_block));
         // A separate pass, so that a train without passages costs one lookup per reply.
         let passages = self.passages.select(train);
         if !passages.is_empty() {

@@ -31,8 +31,8 @@ mod yield_orders;
 
 use vumara_authority::{
     Authority, BlockId, ChangeConflict, Command, CommandHeader, CommandReply, Configuration,
-    DispatcherId, Outcome, Recovery, Removal, Report, Request, SegmentId, SensorState, Serial,
-    Snapshot, Succession, SwitchReply, SwitchReport, SwitchReportHeader, Texts, TrainId,
+    DispatcherId, HeldBlock, Outcome, Recovery, Removal, Report, Request, SegmentId, SensorState,
+    Serial, Snapshot, Succession, SwitchReply, SwitchReport, SwitchReportHeader, Texts, TrainId,
     TrainReply, iter_with_later_block,
 };
 
@@ -173,6 +173,16 @@ impl Authority for Tables {
         timestamp_ms: u64,
         request: &Request,
     ) -> TrainReply {
+        self.apply_request_with_buffer(train, timestamp_ms, request, Vec::new())
+    }
+
+    fn apply_request_with_buffer(
+        &mut self,
+        train: TrainId,
+        timestamp_ms: u64,
+        request: &Request,
+        buffer: Vec<HeldBlock>,
+    ) -> TrainReply {
         let judged_at_ms = timestamp_ms.max(self.batch_time_ms);
         let outcome = match self.execute_request(train, judged_at_ms, request) {
             Ok(end) => {
@@ -181,7 +191,7 @@ impl Authority for Tables {
             }
             Err(refusal) => Outcome::Refused(refusal),
         };
-        self.build_train_reply(train, judged_at_ms, outcome)
+        self.build_train_reply(train, judged_at_ms, outcome, buffer)
     }
 
     fn open_session(&mut self, train: TrainId) -> TrainReply {

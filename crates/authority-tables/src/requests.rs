@@ -273,7 +273,8 @@ impl Tables {
 
     /// Describes the path of `train` without any `Clear` (rule 2.5).
     pub(crate) fn describe_session(&self, train: TrainId) -> TrainReply {
-        let mut reply = self.build_train_reply(train, self.batch_time_ms, Outcome::Described);
+        let mut reply =
+            self.build_train_reply(train, self.batch_time_ms, Outcome::Described, Vec::new());
         for held_block in &mut reply.authority {
             if held_block.detection == Detection::Clear {
                 held_block.detection = Detection::Unknown;
@@ -287,10 +288,12 @@ impl Tables {
         train: TrainId,
         judged_at_ms: u64,
         outcome: Outcome,
+        mut authority: Vec<HeldBlock>,
     ) -> TrainReply {
         let path = self.trains.read_path(train);
         let passages = self.passages.get_row(train);
-        let mut authority = Vec::with_capacity(path.len());
+        authority.clear();
+        authority.reserve(path.len());
         let mut unconfirmed_mask = 0;
         for (index, &segment) in path.iter().enumerate() {
             let block = self.get_block(segment);

@@ -136,6 +136,17 @@ pub trait Authority: Send {
     fn apply_request(&mut self, train: TrainId, timestamp_ms: u64, request: &Request)
     -> TrainReply;
 
+    /// Like [`Self::apply_request`]. The reply may reuse `buffer`, whose contents mean nothing.
+    fn apply_request_with_buffer(
+        &mut self,
+        train: TrainId,
+        timestamp_ms: u64,
+        request: &Request,
+        _buffer: Vec<HeldBlock>,
+    ) -> TrainReply {
+        self.apply_request(train, timestamp_ms, request)
+    }
+
     /// Executes a train's session opening (rules 2.5 and 23).
     fn open_session(&mut self, train: TrainId) -> TrainReply;
 

@@ -52,6 +52,7 @@ pub use flow::FlowStatus;
 pub use interface::{
     Action, ExecutionCommand, ExecutionEvent, HorizonRecord, LogRecord, RelayCommand, StartState,
 };
+pub use ledger::{FinishedLedgerJob, LedgerJob};
 pub use log_codec::{decode_log_records, encode_log_records};
 pub use node::{Node, UpgradeExport, UpgradeStart};
 pub use pipeline::{MAX_IMAGE_COUNT, transfer};

@@ -76,14 +76,23 @@ impl Answer {
 
     /// Returns [`Self::compute_leaf`] of each of `answers`, several times faster.
     pub fn compute_leaves(answers: &[impl Borrow<Self>]) -> Vec<Digest> {
-        let (mut list, mut leaves) = (HashList::default(), Vec::with_capacity(answers.len()));
+        let mut leaves = Vec::with_capacity(answers.len());
+        Self::append_leaves(answers, &mut HashList::default(), &mut leaves);
+        leaves
+    }
+
+    /// Appends [`Self::compute_leaves`] to `leaves`. `list` is an empty buffer.
+    pub fn append_leaves(
+        answers: &[impl Borrow<Self>],
+        list: &mut HashList,
+        leaves: &mut Vec<Digest>,
+    ) {
         for chunk in answers.chunks(HASHED_CHUNK_LENGTH) {
             for answer in chunk {
                 list.push_message(|bytes| answer.borrow().append_encoding(bytes));
             }
-            list.drain_digests(&HashDomain::ANSWER, &mut leaves);
+            list.drain_digests(&HashDomain::ANSWER, leaves);
         }
-        leaves
     }
 
     #[inline]

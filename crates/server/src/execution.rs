@@ -28,8 +28,8 @@ use mio::Waker;
 /// While no batch is final, resent inputs still get their stored answers this soon.
 const ARRIVAL_INTERVAL: Duration = Duration::from_millis(10);
 const SHUTDOWN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// Answering a batch of this size takes about 0.5 ms, which is worth waking the relay thread.
-const MIN_DEFERRED_INPUT_COUNT: u32 = 4_096;
+/// Answering a batch of this size takes about 0.1 ms, which is worth waking the relay thread.
+const MIN_DEFERRED_INPUT_COUNT: u32 = 1_024;
 
 pub(crate) struct ExecutionThread {
     pub clock: Clock,
@@ -101,7 +101,8 @@ impl ExecutionThread {
                 }) => {
                     let flow_status = guard.flow.read_status(guard.clock.read_micros());
                     guard.executor.set_flow_status(flow_status);
-                    let job = guard.executor.begin_batch(batch.clone(), is_checkpoint);
+                    let mut job = guard.executor.begin_batch(batch.clone(), is_checkpoint);
+                    (job.iter_mut()).for_each(|job| job.announce_successor(!queue.is_empty()));
                     let (start, finished) = MutexGuard::unlocked(&mut guard, || {
                         if is_answer_deferred {
                             // A wake-up that is still pending serves as well.

@@ -22,6 +22,7 @@ mod hooks;
 mod http;
 mod inbox;
 mod init;
+mod ledger;
 mod log_writer;
 mod metrics;
 mod node_requester;

@@ -15,6 +15,7 @@ use crate::device::FlowBoard;
 use crate::execution::SnapshotQueue;
 use crate::hooks::{PeerContext, PeerInterceptor};
 use crate::inbox::Inbox;
+use crate::ledger::LedgerQueue;
 use crate::lifecycle::Shutdown;
 use crate::log_writer::{LogCommand, LogQueue};
 use crate::node_requester::FollowerRequest;
@@ -39,6 +40,7 @@ pub(crate) struct OrderingThread {
     pub poll: PrecisePoll,
     pub node: Node,
     pub links: PeerLinks,
+    pub ledger: LedgerQueue,
     pub log: LogQueue,
     pub inputs: Arc<Inbox<InputList>>,
     pub flow: Arc<FlowBoard>,
@@ -105,7 +107,10 @@ impl OrderingThread {
             if let Some(duration) = suspensions.take_suspension() {
                 (self.node).add_suspension(node_time, duration.as_micros() as Micros);
             }
-            for action in self.node.poll(node_time) {
+            self.ledger.deliver_results(&mut self.node);
+            let actions = self.node.poll(node_time);
+            self.ledger.start_job(&mut self.node);
+            for action in actions {
                 self.perform_action(action, node_time, &mut *interceptor);
             }
             self.flow.publish_listing(self.node.get_listing_schedule());

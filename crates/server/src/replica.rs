@@ -27,6 +27,7 @@ use crate::epoch::EpochWatcher;
 use crate::execution::{EventSender, ExecutionThread, SnapshotQueue};
 use crate::follower::{FollowerService, GenesisSource, ServingBudget};
 use crate::inbox::Inbox;
+use crate::ledger::LedgerQueue;
 use crate::lifecycle::{Shutdown, ThreadGroup};
 use crate::log_writer::create_log_writer;
 use crate::metrics::Metrics;
@@ -209,7 +210,7 @@ fn start_threads(
     let snapshot_chain =
         (start.snapshot.as_ref()).and_then(|image| read_snapshot_chain(image, &identity.cluster));
     let start_time_s = (start.wall_clock_ms / 1000) as i64;
-    let node = Node::new(
+    let mut node = Node::new(
         Identity {
             cluster: schedule.create_ordering_cluster(snapshot_chain),
             ..identity.clone()
@@ -362,6 +363,9 @@ fn start_threads(
     );
     threads.spawn_thread("log", |_| log_writer.run())?;
 
+    let (ledger, run_ledger_jobs) = LedgerQueue::open(&mut node, Arc::clone(&ordering_waker));
+    threads.spawn_thread("ledger", |_| run_ledger_jobs())?;
+
     let node_requester = NodeRequester {
         requests: request_sender,
         ordering_waker,
@@ -409,6 +413,7 @@ fn start_threads(
         poll,
         node,
         links,
+        ledger,
         log,
         inputs: shared.inputs,
         flow: Arc::clone(&shared.flow),

@@ -61,7 +61,7 @@ pub(super) struct Listings {
     device_count: usize,
     /// The hash and index of each listing to which no number leads. No result depends on the order.
     others: HashTable<(u32, u32)>,
-    hash_state: foldhash::fast::SeedableRandomState,
+    seed: u64,
     /// The slot and the index of each listing that has got its third owner in this tick, in slot order.
     matches: Vec<u64>,
 }
@@ -69,7 +69,6 @@ pub(super) struct Listings {
 impl Listings {
     /// `seed` is secret, so that a faulty owner cannot list inputs whose hashes collide.
     pub(super) fn new(seed: u64) -> Self {
-        let shared_seed = foldhash::SharedSeed::global_fixed();
         Self {
             listings: Vec::new(),
             owners: Vec::new(),
@@ -78,9 +77,14 @@ impl Listings {
             first_number: NO_NUMBER + 1,
             device_count: 0,
             others: HashTable::new(),
-            hash_state: foldhash::fast::SeedableRandomState::with_seed(seed, shared_seed),
+            seed,
             matches: Vec::new(),
         }
+    }
+
+    /// Returns a table with the same secret.
+    pub(super) fn create_empty(&self) -> Self {
+        Self::new(self.seed)
     }
 
     /// Lets the first `device_count` devices do without hashes, at the latest from the next period on.
@@ -252,7 +256,8 @@ impl Listings {
     }
 
     fn hash_input(&self, input: PackedInput<'_>) -> u32 {
-        (self.hash_state.hash_one((input.header, input.payload)) >> 32) as u32
+        let state = foldhash::fast::FixedState::with_seed(self.seed);
+        (state.hash_one((input.header, input.payload)) >> 32) as u32
     }
 
     fn insert_other(&mut self, hash: u32, index: usize) {

@@ -17,9 +17,13 @@
 //! stopped give the same batches, and all replicas switch their rules at the first batch of the new
 //! version. Later upgrades leave no tick open.
 
+mod job;
 mod listings;
 mod merge;
 mod statements;
+
+pub(crate) use job::{CountedTick, DecidedSets};
+pub use job::{FinishedLedgerJob, LedgerJob};
 
 use crate::message::InputSet;
 use crate::timing::{FIRST_TICK, LAST_PREDECESSOR_TICK, PERIOD_TICKS};
@@ -201,7 +205,7 @@ impl Ledger {
 
     /// Counts `set`, which the last applied tick excluded, and returns its inputs that `own` should
     /// list too. Three owners have listed them, so a correct one has authenticated them.
-    pub(crate) fn add_excluded_set(&mut self, own: ReplicaId, set: &InputSet) -> InputList {
+    fn add_excluded_set(&mut self, own: ReplicaId, set: &InputSet) -> InputList {
         let (mut unmatched, mut adopted) = (merge_sets([set].into_iter()), InputList::default());
         unmatched.retain(|&MergedInput { input, owners }| {
             let counted_owners = self.listings.find_owners(input);

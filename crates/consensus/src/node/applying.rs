@@ -33,13 +33,14 @@ impl Node {
         }
         // One tick per poll: a replica that is short of processor time still votes promptly, and its
         // backlog does not lengthen the round trips from which the timeouts follow.
-        let is_applied = self.ledger.get_applied_tick() < self.get_max_logged_tick()
+        let is_applied = !self.awaits_ledger_job()
+            && self.ledger.get_applied_tick() < self.get_max_logged_tick()
             && self.confirm_next_tick(now)
             && self.apply_next_tick(now);
         if is_applied && self.ticks.is_decided(self.ledger.get_applied_tick() + 1) {
             self.outbox.wake_at(now);
         }
-        self.skip_to_proven_batch(now, !is_applied);
+        self.skip_to_proven_batch(now, !is_applied && !self.awaits_ledger_job());
         self.skip_empty_ticks(now);
         // One more period stays, for peers that lag a little.
         (self.ticks).prune_through(self.get_settled_tick().saturating_sub(PERIOD_TICKS));
@@ -93,16 +94,14 @@ impl Node {
 
     fn apply_next_tick(&mut self, now: Micros) -> bool {
         let (own, number) = (self.identity.replica, self.ledger.get_applied_tick() + 1);
-        let Some(tick) = self.ticks.get_tick(number) else {
+        let Some(counted) = self.count_next_tick() else {
             return false;
         };
-        let Some(sets) = tick.list_included_sets() else {
-            return false;
-        };
+        let (sets, mut applied) = (counted.included_sets, counted.applied);
+        let tick = (self.ticks.get_tick(number)).expect("a counted tick is held");
         let nonce = self.participation.get_nonce();
         let has_nonce =
             nonce.is_some_and(|nonce| sets.iter().any(|set| set.restart_nonces.contains(&nonce)));
-        let mut applied = (self.ledger).apply_tick(&self.identity.cluster, Some(own), &sets);
         for set in (sets.iter()).filter(|set| applied.counted_owners.contains(set.owner)) {
             self.elapsed_clock.record_applied_set(set);
         }
@@ -114,20 +113,12 @@ impl Node {
         self.cursors.applied_at = now;
         self.lister
             .set_sizes
-            .record_sets(sets.iter().map(|set| &***set));
+            .record_sets(sets.iter().map(|set| &**set));
         self.cursors.is_applied_tick_short = sets.len() < AGREEMENT_QUORUM;
         for owner in applied.counted_owners.complement().iter() {
             self.peers[owner].excluded_set_count += 1;
         }
-        // With fewer sets the hop bound rises, and their owners list their inputs again.
-        if applied.counted_owners.len() >= AGREEMENT_QUORUM && !is_period_end(number) {
-            let owners = (applied.counted_owners.union(ReplicaMask::of(own))).complement();
-            let excluded = owners.iter().filter_map(|owner| tick.get_direct_set(owner));
-            for set in excluded.filter(|set| !self.lister.set_sizes.is_padded(set)) {
-                let inputs = self.ledger.add_excluded_set(own, set);
-                self.lister.pool.add_inputs(&inputs, number);
-            }
-        }
+        (self.lister.pool).add_inputs(&counted.adopted_inputs, number);
         let own_set = tick.get_own_set().cloned();
         if own_set.is_some() && sets.iter().all(|set| set.owner != own) {
             self.clock.record_exclusion(number);

@@ -3,6 +3,7 @@
 mod applying;
 #[cfg(test)]
 mod confirmation_tests;
+mod counting;
 #[cfg(test)]
 mod old_disk_tests;
 #[cfg(test)]
@@ -115,6 +116,7 @@ pub struct Node {
     ticks: TickTable,
     participation: Participation,
     ledger: Ledger,
+    ledger_jobs: counting::LedgerJobs,
     finality: FinalityVotes,
     /// The votes on batches within a period. Their certificates serve only observers.
     interim_finality: FinalityVotes,
@@ -194,6 +196,7 @@ impl Node {
             lister: Lister::new(own, roster, &settings),
             ticks: TickTable::new(own),
             participation: Participation::new(horizon_record, start.restart_nonce, own_statements),
+            ledger_jobs: Default::default(),
             ledger: Ledger::new(horizon_record.base, seed, start.has_version_1_genesis),
             finality: FinalityVotes::default(),
             interim_finality: FinalityVotes::default(),

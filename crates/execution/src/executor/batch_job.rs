@@ -4,7 +4,7 @@ use super::Executor;
 use crate::{CheckpointJob, ExecutedBatch, ExecutionError, StateMachine};
 use std::sync::Arc;
 use vumara_consensus::{ExecutionEvent, Micros};
-use vumara_protocol::{AnswerTree, Batch};
+use vumara_protocol::{AnswerTree, Batch, HashList};
 
 /// A batch, and the state that an [`Executor`] has lent for it.
 pub struct BatchJob {
@@ -20,6 +20,11 @@ pub struct FinishedJob {
 }
 
 impl BatchJob {
+    /// States whether another batch waits, in which case smaller ones use a second thread. No result depends on it.
+    pub fn announce_successor(&mut self, has_successor: bool) {
+        self.state.announce_successor(has_successor);
+    }
+
     /// Executes the batch, on any thread.
     pub fn run(mut self) -> FinishedJob {
         let result = self.state.execute_batch(&self.batch).and_then(|executed| {
@@ -103,7 +108,7 @@ impl Executor {
         self.statistics.input_count += executed.inputs.len() as u64;
         self.statistics.ignored_input_count += (executed.inputs.len() - answered_count) as u64;
 
-        executed.compute_leaves();
+        executed.compute_leaves(&mut HashList::default());
         let tree = AnswerTree::new(std::mem::take(&mut executed.leaves));
         let root_prefix = (tree.as_ref()).and_then(|tree| tree.root().0.first_chunk().copied());
         self.output.events.push(ExecutionEvent::Executed {

@@ -17,7 +17,7 @@ use vumara_change::{ChangeRefusal, ClusterCommand, ClusterReply, CommandContext,
 use vumara_protocol::frame::Acknowledgement;
 use vumara_protocol::prefetch::PREFETCH_DISTANCE;
 use vumara_protocol::{
-    Answer, BatchId, DeviceClass, Digest, InputArray, InputKind, InputRef, Outcome,
+    Answer, BatchId, DeviceClass, Digest, HashList, InputArray, InputKind, InputRef, Outcome,
     REPORT_CLEAR_AFTER_OCCUPIED, REPORT_STATE_MASK,
 };
 
@@ -49,9 +49,12 @@ pub struct ExecutedBatch {
 
 impl ExecutedBatch {
     /// Completes `leaves`.
-    pub(crate) fn compute_leaves(&mut self) {
-        let leaves = Answer::compute_leaves(&self.answers[self.leaves.len()..]);
-        self.leaves.extend(leaves);
+    pub(crate) fn compute_leaves(&mut self, hash_list: &mut HashList) {
+        Answer::append_leaves(
+            &self.answers[self.leaves.len()..],
+            hash_list,
+            &mut self.leaves,
+        );
     }
 
     /// Iterates over the sensors' answered inputs, in device order.
@@ -86,6 +89,7 @@ struct BatchRun<'a> {
     configurations: &'a mut Configurations,
     retired_flags: &'a [bool],
     controllers: &'a Controllers,
+    has_successor: bool,
     /// Deferred to the end of the batch, because they can replace all of the above.
     cluster_commands: Vec<(u32, DispatcherId, ClusterCommand)>,
 }
@@ -173,6 +177,7 @@ impl<'a> BatchRun<'a> {
             configurations: &mut state.configurations,
             retired_flags: &state.retired_flags,
             controllers: &state.configuration.controllers,
+            has_successor: state.has_successor,
             cluster_commands: Vec::new(),
         }
     }
@@ -231,7 +236,13 @@ impl<'a> BatchRun<'a> {
             self.execute_command(input_index, input, DispatcherId(dispatcher))?;
         }
         let (admission, recorder) = (&mut self.admission, &mut self.recorder);
-        execute_requests(requests, admission, self.authority, recorder)?;
+        execute_requests(
+            requests,
+            admission,
+            self.authority,
+            recorder,
+            self.has_successor,
+        )?;
         self.apply_reports(&later_reports);
         (self.recorder).call_watcher(|watcher, context| watcher.refresh_stale_sensors(context));
         Ok(())

@@ -37,6 +37,8 @@ pub(super) struct CurrentState {
     pub(super) retired_flags: Vec<bool>,
     /// Not replicated. Only an executor's state has one.
     pub(super) watcher: WatcherGuard,
+    /// Not replicated: see [`crate::BatchJob::announce_successor`].
+    pub(super) has_successor: bool,
 }
 
 /// Returns whether each block is retired, up to the last one that is.
@@ -124,6 +126,7 @@ impl CurrentState {
             roster,
             implementation: implementation.clone(),
             layout_tags: configurations.list_layout_tags(),
+            has_successor: false,
             last_batch: image.checkpoint.batch,
             clock: state.clock,
             table,

@@ -12,7 +12,8 @@ use std::panic::resume_unwind;
 use std::sync::{LazyLock, mpsc};
 use std::thread;
 use vumara_authority::{
-    Authority, PREFETCH_LEVEL_COUNT, Request, TrainId, TrainReply, prefetch_counts,
+    Authority, HeldBlock, PREFETCH_LEVEL_COUNT, Request, SegmentId, TrainId, TrainReply,
+    prefetch_counts,
 };
 use vumara_protocol::prefetch::prefetch_value;
 use vumara_protocol::{Digest, HashList, Input, InputRef, REQUEST_TRAILER_FLAG};
@@ -27,6 +28,10 @@ const PIPELINED_CHUNK_LENGTH: usize = 256;
 const HASHED_ANSWER_COUNT: usize = 64;
 /// From this many requests on, the second stage takes about 2 ms, which is worth a thread.
 const MIN_PIPELINED_REQUEST_COUNT: usize = 1_536;
+/// The same while further batches wait, as in a replay.
+const MIN_URGENT_PIPELINED_REQUEST_COUNT: usize = 256;
+/// The first and the last chunk overlap with nothing, so there are at least this many.
+const MIN_PIPELINED_CHUNK_COUNT: usize = 8;
 
 static HAS_SEVERAL_CORES: LazyLock<bool> =
     LazyLock::new(|| thread::available_parallelism().is_ok_and(|count| count.get() > 1));
@@ -34,32 +39,43 @@ static HAS_SEVERAL_CORES: LazyLock<bool> =
 /// A train, the index of its input in the batch, and that input.
 pub(super) type RequestInput<'a> = (TrainId, u32, InputRef<'a>);
 
-/// The admitted requests of one chunk. The vectors have equal lengths.
+/// The admitted requests of one chunk. The first three vectors have equal lengths.
 #[derive(Default)]
 struct Chunk<'a> {
     requests: Vec<(TrainId, Request)>,
     /// Each with its verdict and its timestamp.
     inputs: Vec<(InputRef<'a>, Verdict, u64)>,
     replies: Vec<TrainReply>,
+    /// The buffers of the previous contents. The allocator's free blocks would be in no cache.
+    spare_paths: Vec<Vec<SegmentId>>,
+    spare_authorities: Vec<Vec<HeldBlock>>,
 }
 
-/// Executes `requests`, which are in train order.
+/// Executes `requests`, which are in train order. `has_successor` says that another batch waits.
 pub(super) fn execute_requests(
     mut requests: Vec<RequestInput<'_>>,
     admission: &mut Admission<'_>,
     authority: &mut dyn Authority,
     recorder: &mut Recorder<'_>,
+    has_successor: bool,
 ) -> Result<(), ExecutionError> {
     let train_count = u64::from(recorder.roster.train_count.max(1));
     let offset = (admission.batch.height.wrapping_mul(ROTATION_MULTIPLIER) % train_count) as u32;
     let wrapped_count = requests.partition_point(|&(train, ..)| train.0 < offset);
     requests.rotate_left(wrapped_count);
+    recorder.executed.answers.reserve(requests.len());
+    recorder.executed.answered_indexes.reserve(requests.len());
+    recorder.executed.leaves.reserve(requests.len());
     let mut stage = CheckStage {
         recorder,
         hash_list: HashList::default(),
         digests: Vec::new(),
     };
-    if requests.len() >= MIN_PIPELINED_REQUEST_COUNT
+    let min_pipelined_count = match has_successor {
+        true => MIN_URGENT_PIPELINED_REQUEST_COUNT,
+        false => MIN_PIPELINED_REQUEST_COUNT,
+    };
+    if requests.len() >= min_pipelined_count
         && *HAS_SEVERAL_CORES
         && let Some(result) = run_pipeline(&requests, admission, authority, &mut stage)
     {
@@ -93,7 +109,8 @@ fn run_pipeline<'a>(
         };
         let builder = thread::Builder::new().name("monitor".into());
         let checker = builder.spawn_scoped(scope, check_chunks).ok()?;
-        for inputs in requests.chunks(PIPELINED_CHUNK_LENGTH) {
+        let chunk_length = PIPELINED_CHUNK_LENGTH.min(requests.len() / MIN_PIPELINED_CHUNK_COUNT);
+        for inputs in requests.chunks(chunk_length) {
             let mut chunk: Chunk<'a> = used_receiver.try_recv().unwrap_or_default();
             chunk.apply_rules(inputs, admission, authority);
             if full_sender.send(chunk).is_err() {
@@ -113,14 +130,20 @@ impl<'a> Chunk<'a> {
         admission: &mut Admission<'_>,
         authority: &mut dyn Authority,
     ) {
-        self.requests.clear();
+        for (_, request) in self.requests.drain(..) {
+            if let Request::Move { path, .. } = request {
+                self.spare_paths.push(path);
+            }
+        }
         self.inputs.clear();
-        self.replies.clear();
+        (self.spare_authorities).extend(self.replies.drain(..).map(|reply| reply.authority));
         let table = admission.table;
         for &(train, input_index, input) in
             table.iter_prefetched(inputs.iter(), |it| it.2.header.device)
         {
-            if let Some(request) = admission.version.decode_request(input.payload)
+            if let Some(request) = admission
+                .version
+                .decode_request(input.payload, &mut self.spare_paths)
                 && let Some(verdict) = admission.admit_input(input_index, input)
             {
                 let timestamp_ms =
@@ -138,7 +161,13 @@ impl<'a> Chunk<'a> {
             if let Some(index) = step.checked_sub(PREFETCH_LEVEL_COUNT) {
                 let ((train, request), (.., timestamp_ms)) =
                     (&self.requests[index], self.inputs[index]);
-                (self.replies).push(authority.apply_request(*train, timestamp_ms, request));
+                let buffer = self.spare_authorities.pop().unwrap_or_default();
+                (self.replies).push(authority.apply_request_with_buffer(
+                    *train,
+                    timestamp_ms,
+                    request,
+                    buffer,
+                ));
             }
         }
     }
@@ -170,7 +199,7 @@ impl CheckStage<'_, '_> {
         let executed = &mut *self.recorder.executed;
         let unhashed_count = executed.answers.len() - executed.leaves.len();
         if self.recorder.watcher.is_running() && unhashed_count >= HASHED_ANSWER_COUNT {
-            executed.compute_leaves();
+            executed.compute_leaves(&mut self.hash_list);
         }
         Ok(())
     }

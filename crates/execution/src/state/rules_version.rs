@@ -3,7 +3,7 @@
 use crate::Implementation;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vumara_authority::{
-    Authority, Command, Configuration, Encoding, Request, SafetyMonitor, Snapshot,
+    Authority, Command, Configuration, Encoding, Request, SafetyMonitor, SegmentId, Snapshot,
 };
 use vumara_change::ClusterCommand;
 use vumara_migration::version_4;
@@ -43,9 +43,13 @@ impl RulesVersion {
     }
 
     #[inline]
-    pub(super) fn decode_request(self, payload: &[u8]) -> Option<Request> {
+    pub(super) fn decode_request(
+        self,
+        payload: &[u8],
+        spare_paths: &mut Vec<Vec<SegmentId>>,
+    ) -> Option<Request> {
         (self != Self::V4 || version_4::knows_request(payload))
-            .then(|| Request::decode(payload).ok())?
+            .then(|| Request::decode_with_buffers(payload, spare_paths).ok())?
     }
 
     pub(super) fn decode_command(self, payload: &[u8]) -> Option<Command> {
