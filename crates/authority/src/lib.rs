@@ -32,7 +32,7 @@ pub use encoding::{DecodeError, Encoding};
 pub use event::{ChangeConflict, CommandHeader, Recovery};
 pub use ids::{Device, DispatcherId, RestrictionId, TrainId};
 pub use input::{Command, Report, Request, Restriction, SensorState};
-pub use monitor::{SafetyMonitor, Violation};
+pub use monitor::{MonitorCapture, SafetyMonitor, Violation};
 pub use page::{PAGE_LENGTH, build_page};
 pub use parameters::{ParameterError, Parameters};
 pub use prefetch::{PREFETCH_LEVEL_COUNT, iter_with_later_block};

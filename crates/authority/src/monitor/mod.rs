@@ -1,5 +1,6 @@
 //! A veto on unsafe replies, for mistakes that several implementations have in common.
 
+mod capture;
 mod changes;
 mod commands;
 mod fences;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 
+pub use capture::MonitorCapture;
 use passages::PassageTable;
 pub use violation::Violation;
 
@@ -203,65 +205,9 @@ impl SafetyMonitor {
         self.apply_fences(reports);
     }
 
-    /// Validates `snapshot` and compares its clocks, reports, releases, trains, closures, passages,
-    /// withholdings, fences and switches with the tables. It takes linear time, so call it on a clone, on another thread.
+    /// See [`MonitorCapture::check_snapshot`].
     pub fn check_snapshot(&self, snapshot: &Snapshot) -> Result<(), Violation> {
-        snapshot.validate(&self.configuration)?;
-        let fail = |part: String| Err(Violation::SnapshotMismatch { part });
-        if (snapshot.batch_time_ms, snapshot.counted_time_ms)
-            != (self.batch_time_ms, self.counted_time_ms)
-        {
-            return fail("the clocks".into());
-        }
-        let mut blocks = self.blocks.iter().zip(&snapshot.blocks);
-        if let Some(block) = blocks.position(|(block, record)| self.export_block(block) != *record)
-        {
-            return fail(format!("block={block}"));
-        }
-        let mut trains = self.trains.iter().zip(&snapshot.trains);
-        if let Some(train) = trains.position(|(expected, record)| expected != record) {
-            return fail(format!("train={train}"));
-        }
-        let releases = (self.configuration.layout.blocks())
-            .filter_map(|block| Some((block, self.find_release_time(block)?)))
-            .filter(|&(_, time_ms)| self.is_fresh(time_ms, self.batch_time_ms));
-        if !releases.eq(snapshot
-            .releases
-            .iter()
-            .map(|it| (it.block, it.released_at_ms)))
-        {
-            return fail("the releases".into());
-        }
-        if !list_closures(snapshot).eq(self.closures.iter().map(|(id, blocks)| (*id, &blocks[..])))
-        {
-            return fail("the closures".into());
-        }
-        if !self.passages.iter_passages().eq(&snapshot.passages) {
-            return fail("the passages".into());
-        }
-        if !self
-            .restorable_blocks
-            .iter()
-            .eq(&snapshot.restorable_blocks)
-        {
-            return fail("the restorable blocks".into());
-        }
-        if !self.matches_withholdings(&snapshot.withholdings) {
-            return fail("the withholdings".into());
-        }
-        if self.fence_duration_ms != snapshot.fence_duration_ms
-            || !self.iter_fences().eq(snapshot.fences.iter().copied())
-        {
-            return fail("the fences".into());
-        }
-        if !self.has_equal_switches(snapshot) {
-            return fail("the switches".into());
-        }
-        let retired_indexes = (0..self.blocks.len()).filter(|&index| self.blocks[index].is_retired);
-        if !retired_indexes.eq(snapshot.successions.iter().map(|it| it.retired.index())) {
-            return fail("the retired blocks".into());
-        }
-        Ok(())
+        self.capture_tables().check_snapshot(snapshot)
     }
 
     fn export_block(&self, block: &Block) -> BlockRecord {

@@ -175,6 +175,7 @@ impl Listings {
                     .unwrap_or(NO_NUMBER)
                     .saturating_sub(self.first_number);
                 prefetch_item(&self.listings, index as usize);
+                prefetch_item(&self.owners, index as usize);
             }
             let repacked = input.repack_payload();
             let payload = repacked.as_deref().unwrap_or(input.payload);

@@ -191,8 +191,12 @@ impl Pool {
 
     /// Pools authenticated `inputs`. A device that was added to the roster gets its slots here.
     pub(crate) fn add_inputs(&mut self, inputs: &InputList, applied_tick: u64) {
-        let prefetch =
-            |pool: &Self, input: InputRef<'_>| pool.prefetch_entry(get_slot(&input.header));
+        let prefetch = |pool: &Self, input: InputRef<'_>| {
+            pool.prefetch_entry(get_slot(&input.header));
+            if input.header.kind == InputKind::Request {
+                pool.queues[Queue::Request as usize].prefetch_slot(get_slot(&input.header));
+            }
+        };
         visit_prefetched(self, inputs.iter(), prefetch, |pool, input| {
             let (header, slot) = (input.header, get_slot(&input.header));
             if slot / 2 >= pool.entries[0].len() {

@@ -36,6 +36,7 @@ impl Payloads {
             self.buffers.push(SmallVec::new());
             PayloadId(number)
         });
+        self.buffers[id.to_index()] = SmallVec::new();
         self.buffers[id.to_index()].extend_from_slice(payload);
         self.prefetch_payload(
             self.free_ids
@@ -58,9 +59,9 @@ impl Payloads {
         id.map_or(&[], |id| &self.buffers[id.to_index()])
     }
 
+    /// The buffer is in no cache by now, so it is emptied only when it is reused.
     #[inline]
     pub(super) fn remove(&mut self, id: PayloadId) {
-        self.buffers[id.to_index()] = SmallVec::new();
         self.free_ids.push(id);
     }
 }

@@ -5,7 +5,7 @@ use super::CurrentState;
 use super::admission::Admission;
 use super::clock::Timestamps;
 use super::recorder::Recorder;
-use super::requests::execute_requests;
+use super::requests::{RequestBuffers, execute_requests};
 use super::rules_version::RulesVersion;
 use crate::ExecutionError;
 use std::sync::Arc;
@@ -90,6 +90,7 @@ struct BatchRun<'a> {
     retired_flags: &'a [bool],
     controllers: &'a Controllers,
     has_successor: bool,
+    request_buffers: &'a mut RequestBuffers,
     /// Deferred to the end of the batch, because they can replace all of the above.
     cluster_commands: Vec<(u32, DispatcherId, ClusterCommand)>,
 }
@@ -178,6 +179,7 @@ impl<'a> BatchRun<'a> {
             retired_flags: &state.retired_flags,
             controllers: &state.configuration.controllers,
             has_successor: state.has_successor,
+            request_buffers: &mut state.request_buffers,
             cluster_commands: Vec::new(),
         }
     }
@@ -241,6 +243,7 @@ impl<'a> BatchRun<'a> {
             admission,
             self.authority,
             recorder,
+            self.request_buffers,
             self.has_successor,
         )?;
         self.apply_reports(&later_reports);

@@ -3,6 +3,8 @@
 use super::checkpoint::ImageEncoder;
 use super::clock::LogicalClock;
 use super::image::{ImageReader, ImageWriter};
+use super::last_answer::{copy_last_answers, take_answer};
+use super::requests::RequestBuffers;
 use super::rules_version::RulesVersion;
 use super::table::DeviceTable;
 use super::{ExecutedBatch, LastAnswers, batch};
@@ -39,6 +41,7 @@ pub(super) struct CurrentState {
     pub(super) watcher: WatcherGuard,
     /// Not replicated: see [`crate::BatchJob::announce_successor`].
     pub(super) has_successor: bool,
+    pub(super) request_buffers: RequestBuffers,
 }
 
 /// Returns whether each block is retired, up to the last one that is.
@@ -127,6 +130,7 @@ impl CurrentState {
             implementation: implementation.clone(),
             layout_tags: configurations.list_layout_tags(),
             has_successor: false,
+            request_buffers: RequestBuffers::default(),
             last_batch: image.checkpoint.batch,
             clock: state.clock,
             table,
@@ -206,14 +210,16 @@ impl CurrentState {
     /// Freezes the state, for another thread to encode.
     pub(super) fn copy_state(&self) -> ImageEncoder {
         let (monitor, last_answers) = (&self.monitor, &self.last_answers);
+        let capture_monitor = || monitor.as_ref().map(SafetyMonitor::capture_tables);
+        let copy_answers = || copy_last_answers(last_answers);
         let copy_authority = || self.authority.clone_box();
-        let (authority, monitor, last_answers) =
+        let (authority, monitor, mut last_answers) =
             if self.roster.device_count() < MIN_PARALLEL_COPY_DEVICE_COUNT {
-                (copy_authority(), monitor.clone(), last_answers.clone())
+                (copy_authority(), capture_monitor(), copy_answers())
             } else {
                 std::thread::scope(|scope| {
-                    let monitor = scope.spawn(|| monitor.clone());
-                    let last_answers = scope.spawn(|| last_answers.clone());
+                    let monitor = scope.spawn(capture_monitor);
+                    let last_answers = scope.spawn(copy_answers);
                     let message = "cloning cannot panic";
                     (
                         copy_authority(),
@@ -234,10 +240,11 @@ impl CurrentState {
             let mut writer = ImageWriter::new(version, roster, batch, &changes, &clock);
             sessions.read_sessions(|session| {
                 let index = (session.last_input.device.0).checked_sub(roster.initial_counts()[0]);
-                let answer = index.and_then(|index| last_answers[index as usize].as_ref());
-                writer.write_device(session, answer);
+                let answer = index.and_then(|index| take_answer(&mut last_answers, index as usize));
+                writer.write_device(session, answer.as_ref());
             });
             let snapshot = authority.export_snapshot();
+            drop(authority);
             monitor.map_or(Ok(()), |monitor| monitor.check_snapshot(&snapshot))?;
             Ok(writer.finish_image(&snapshot))
         })

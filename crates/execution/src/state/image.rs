@@ -145,10 +145,17 @@ impl ImageWriter {
 
     #[inline]
     fn write_integer(&mut self, value: u64) {
-        let mut buffer = unsigned_varint::encode::u64_buffer();
-        for &byte in unsigned_varint::encode::u64(value, &mut buffer) {
-            self.bytes.push(byte);
+        // Lengths of 1 and 2 bytes alternate unpredictably, so they share a path without branches.
+        if value < 1 << 14 {
+            let has_second_byte = value >= 0x80;
+            let first_byte = value as u8 | u8::from(has_second_byte) << 7;
+            let end = self.bytes.len() + 1 + usize::from(has_second_byte);
+            self.bytes
+                .extend_from_slice(&[first_byte, (value >> 7) as u8]);
+            return self.bytes.truncate(end);
         }
+        let mut buffer = unsigned_varint::encode::u64_buffer();
+        (self.bytes).extend_from_slice(unsigned_varint::encode::u64(value, &mut buffer));
     }
 
     #[inline]

@@ -2,7 +2,8 @@
 
 use super::session::Session;
 use std::sync::{Arc, LazyLock};
-use vumara_authority::{Encoding, Outcome, TrainReply};
+use vumara_authority::{Encoding, Outcome, TrainReply, prefetch_counts, prefetch_value};
+use vumara_protocol::prefetch::PREFETCH_DISTANCE;
 use vumara_protocol::{Answer, Digest, Input, InputKind, InputRef, LayoutTag};
 
 /// The reply to the open of a train that holds no block, and is neither stopped nor removed.
@@ -59,6 +60,35 @@ impl LastAnswer {
             }
         }
     }
+}
+
+/// Prefetches the answer at `index`, if there is one.
+#[inline]
+fn prefetch_answer(answers: &LastAnswers, index: usize) {
+    if let Some(Some(LastAnswer::Complete(answer))) = answers.get(index) {
+        prefetch_counts(answer);
+        prefetch_value(&**answer);
+    }
+}
+
+/// Clones `answers`. Each count of references would otherwise wait for its own cache miss.
+pub(super) fn copy_last_answers(answers: &LastAnswers) -> LastAnswers {
+    Vec::from_iter(answers.iter().enumerate().map(|(index, answer)| {
+        if let Some(Some(LastAnswer::Complete(later))) = answers.get(index + PREFETCH_DISTANCE) {
+            prefetch_counts(later);
+        }
+        answer.clone()
+    }))
+}
+
+/// Removes the answer at `index`, so that execution can overwrite it again, and prefetches later ones.
+#[inline]
+pub(super) fn take_answer(answers: &mut LastAnswers, index: usize) -> Option<LastAnswer> {
+    prefetch_answer(answers, index + PREFETCH_DISTANCE);
+    if let Some(Some(later)) = answers.get(index + PREFETCH_DISTANCE / 2) {
+        prefetch_value(later.get_decision());
+    }
+    answers[index].take()
 }
 
 /// Returns the answer to the last input of `session`, which is open.

@@ -32,6 +32,8 @@ const MIN_PIPELINED_REQUEST_COUNT: usize = 1_536;
 const MIN_URGENT_PIPELINED_REQUEST_COUNT: usize = 256;
 /// The first and the last chunk overlap with nothing, so there are at least this many.
 const MIN_PIPELINED_CHUNK_COUNT: usize = 8;
+/// More than a batch has at 64 times the national load.
+const MAX_SPARE_BUFFER_COUNT: usize = 16_384;
 
 static HAS_SEVERAL_CORES: LazyLock<bool> =
     LazyLock::new(|| thread::available_parallelism().is_ok_and(|count| count.get() > 1));
@@ -39,16 +41,41 @@ static HAS_SEVERAL_CORES: LazyLock<bool> =
 /// A train, the index of its input in the batch, and that input.
 pub(super) type RequestInput<'a> = (TrainId, u32, InputRef<'a>);
 
-/// The admitted requests of one chunk. The first three vectors have equal lengths.
+/// The admitted requests of one chunk. The vectors have equal lengths.
 #[derive(Default)]
 struct Chunk<'a> {
     requests: Vec<(TrainId, Request)>,
     /// Each with its verdict and its timestamp.
     inputs: Vec<(InputRef<'a>, Verdict, u64)>,
     replies: Vec<TrainReply>,
-    /// The buffers of the previous contents. The allocator's free blocks would be in no cache.
-    spare_paths: Vec<Vec<SegmentId>>,
-    spare_authorities: Vec<Vec<HeldBlock>>,
+}
+
+/// The buffers of checked requests and their replies. The allocator's free blocks would be in no cache.
+#[derive(Default)]
+pub(super) struct RequestBuffers {
+    paths: Vec<Vec<SegmentId>>,
+    authorities: Vec<Vec<HeldBlock>>,
+}
+
+impl RequestBuffers {
+    /// Empties `chunk`.
+    fn recycle_chunk(&mut self, chunk: &mut Chunk<'_>) {
+        chunk.inputs.clear();
+        for (_, request) in chunk.requests.drain(..) {
+            if let Request::Move { path, .. } = request {
+                self.paths.push(path);
+            }
+        }
+        (self.authorities).extend(chunk.replies.drain(..).map(|reply| reply.authority));
+        self.paths.truncate(MAX_SPARE_BUFFER_COUNT);
+        self.authorities.truncate(MAX_SPARE_BUFFER_COUNT);
+    }
+}
+
+/// Prefetches a buffer that is soon reused. Another core may have read it last.
+#[inline]
+fn prefetch_spare<T>(buffers: &[Vec<T>]) {
+    (buffers.iter().nth_back(PREFETCH_LEVEL_COUNT)).inspect(|it| prefetch_value(it.as_slice()));
 }
 
 /// Executes `requests`, which are in train order. `has_successor` says that another batch waits.
@@ -57,6 +84,7 @@ pub(super) fn execute_requests(
     admission: &mut Admission<'_>,
     authority: &mut dyn Authority,
     recorder: &mut Recorder<'_>,
+    buffers: &mut RequestBuffers,
     has_successor: bool,
 ) -> Result<(), ExecutionError> {
     let train_count = u64::from(recorder.roster.train_count.max(1));
@@ -77,14 +105,15 @@ pub(super) fn execute_requests(
     };
     if requests.len() >= min_pipelined_count
         && *HAS_SEVERAL_CORES
-        && let Some(result) = run_pipeline(&requests, admission, authority, &mut stage)
+        && let Some(result) = run_pipeline(&requests, admission, authority, buffers, &mut stage)
     {
         return result;
     }
     let mut chunk = Chunk::default();
     for inputs in requests.chunks(CHUNK_LENGTH) {
-        chunk.apply_rules(inputs, admission, authority);
+        chunk.apply_rules(inputs, admission, authority, buffers);
         stage.check_chunk(&chunk)?;
+        buffers.recycle_chunk(&mut chunk);
     }
     Ok(())
 }
@@ -94,11 +123,12 @@ fn run_pipeline<'a>(
     requests: &[RequestInput<'a>],
     admission: &mut Admission<'_>,
     authority: &mut dyn Authority,
+    buffers: &mut RequestBuffers,
     stage: &mut CheckStage<'_, '_>,
 ) -> Option<Result<(), ExecutionError>> {
     thread::scope(|scope| {
         let (full_sender, full_receiver) = mpsc::channel::<Chunk<'a>>();
-        // The chunks return, so that this thread frees what it has allocated.
+        // The chunks return, so that this thread reuses their buffers.
         let (used_sender, used_receiver) = mpsc::channel();
         let check_chunks = move || {
             for chunk in full_receiver {
@@ -112,38 +142,38 @@ fn run_pipeline<'a>(
         let chunk_length = PIPELINED_CHUNK_LENGTH.min(requests.len() / MIN_PIPELINED_CHUNK_COUNT);
         for inputs in requests.chunks(chunk_length) {
             let mut chunk: Chunk<'a> = used_receiver.try_recv().unwrap_or_default();
-            chunk.apply_rules(inputs, admission, authority);
+            buffers.recycle_chunk(&mut chunk);
+            chunk.apply_rules(inputs, admission, authority, buffers);
             if full_sender.send(chunk).is_err() {
                 break;
             }
         }
         drop(full_sender);
+        (used_receiver.iter()).for_each(|mut chunk| buffers.recycle_chunk(&mut chunk));
         Some((checker.join()).unwrap_or_else(|payload| resume_unwind(payload)))
     })
 }
 
 impl<'a> Chunk<'a> {
-    /// Replaces the contents by `inputs`, and the replies of the rules.
+    /// Fills this empty chunk with `inputs`, and the replies of the rules.
     fn apply_rules(
         &mut self,
         inputs: &[RequestInput<'a>],
         admission: &mut Admission<'_>,
         authority: &mut dyn Authority,
+        buffers: &mut RequestBuffers,
     ) {
-        for (_, request) in self.requests.drain(..) {
-            if let Request::Move { path, .. } = request {
-                self.spare_paths.push(path);
-            }
-        }
-        self.inputs.clear();
-        (self.spare_authorities).extend(self.replies.drain(..).map(|reply| reply.authority));
+        self.requests.reserve(inputs.len());
+        self.inputs.reserve(inputs.len());
+        self.replies.reserve(inputs.len());
         let table = admission.table;
         for &(train, input_index, input) in
             table.iter_prefetched(inputs.iter(), |it| it.2.header.device)
         {
+            prefetch_spare(&buffers.paths);
             if let Some(request) = admission
                 .version
-                .decode_request(input.payload, &mut self.spare_paths)
+                .decode_request(input.payload, &mut buffers.paths)
                 && let Some(verdict) = admission.admit_input(input_index, input)
             {
                 let timestamp_ms =
@@ -161,7 +191,8 @@ impl<'a> Chunk<'a> {
             if let Some(index) = step.checked_sub(PREFETCH_LEVEL_COUNT) {
                 let ((train, request), (.., timestamp_ms)) =
                     (&self.requests[index], self.inputs[index]);
-                let buffer = self.spare_authorities.pop().unwrap_or_default();
+                let buffer = buffers.authorities.pop().unwrap_or_default();
+                prefetch_spare(&buffers.authorities);
                 (self.replies).push(authority.apply_request_with_buffer(
                     *train,
                     timestamp_ms,
