@@ -5,4 +5,4 @@
 - **Cause:** The application stated its position by a predicate, which the client could ask only about segments that it knew.
 - **Fix:** `get_permitted_path` and `get_path_distance_m` take the occupied segments, like Python and `Client`, and so does `NetworkClient`. Asking the predicate about added segments was rejected: links do not state their number, and a predicate that indexes an older layout would panic.
 - **Test:** `overrun_into_a_block_that_a_change_has_added_ends_the_permission`, which now states the same two positions as lists.
-- **Cost:** The calls with a predicate remain as deprecated, so that programs of 0.4.0 compile. They keep the fault until the program changes the call.
+- **Cost:** The calls with a predicate remain as deprecated, so that programs of 0.4.0 compile. They keep the fault until the program changes the call, which the expected failure `predicate_shows_an_overrun_into_a_block_that_a_change_has_added` shows.

@@ -6,5 +6,4 @@
 - **Fix.** Each area's client keeps the [last known state](../known-blocks.md) of every held block, and stores it. An unknown block gives no permission. A stored stop applies without keys and across
   `restart_train`, and a stop lasts until its area has answered the release.
 - **Test.** `python/tests/test_permission_model.py`, and the restarts in `crates/cli/tests/crossing/stops.rs` and `python/tests/test_network.py`.
-- **Later.** [The rear now needs a current permission](bug-stop-misses-rear-in-silent-area.md), so no state is stored.
-- **Cost then.** While its path crosses a border, a train writes a small file whenever its blocks or their limits change, on the store's thread. A train that restarts without that file, with its rear in a dead area, waits for the area.
+- **Cost.** While its path crosses a border, a train writes a small file whenever its blocks or their limits change, on the store's thread. A train that restarts without that file, with its rear in a dead area, waits for the area.

@@ -1,8 +1,11 @@
-# A stop did not reach a train whose rear was in an area that it had lost
+# A stop does not reach a train whose rear is in an area that it has lost
 
 - **Found by:** A model tester.
-- **Symptom:** A train stood across a border, and lost its link to the area under its rear. A later stop or switch failure there never ended its permission. Likewise, a train that restarted there missed a stop that it had not stored.
-- **Cause:** Both clients permitted a block behind the front on its last known state, for any length of time.
-- **Fix:** Every block under the train needs an unlapsed permission, as in one cluster. That deletes the last known states and their file. [What a train may assume](../known-blocks.md) has the options.
-- **Test:** `stop_under_the_rear_ends_the_permission_after_the_link_is_lost`, and the permission model of both clients. The simulator and the load generator no longer exempt the rear.
-- **Cost:** A train that is still across the border of a dead area after the lifetime, 20 s, brakes and waits for that area. It blocks the neighbour's track meanwhile.
+- **Symptom:** A train stands across a border, and loses its link to the area under its rear. A later stop or switch failure there never ends its permission. A train that restarts there likewise misses a stop that it has not stored.
+- **Cause:** A block behind the front is permitted on its [last known state](../known-blocks.md), so that a train can leave a dead area.
+- **Status:** Open. No fix keeps that promise. In one run the area is dead, and in the other only this train has lost it, and a dispatcher then stops the block. The train gets the same messages in both, and areas exchange none.
+  So whatever lets it leave the first lets it ignore the stop of the second. The console therefore says `NOT COVERED`, and names the `stop-train` that reaches the train through the area of its front.
+- **Tried:** [Every block under the train needs an unlapsed permission](../../experiments/rear-needs-live-permission.patch), as in one cluster. That closes the gap, and deletes the stored blocks and about 300 lines.
+  Both clients matched the permission model with it, and 150 seeds of networks passed with a stop check that includes the rear. But a train that is still across the border of a dead area after 20 s then brakes,
+  and blocks the neighbour's track until that area returns. It was reverted, because it trades one promise for another. A longer lifetime for the rear would only move the bound.
+- **Test:** `stop_under_the_rear_ends_the_permission_after_the_link_is_lost`, an expected failure.

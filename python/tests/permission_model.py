@@ -4,6 +4,7 @@ The model draws moves, reversals and registrations, replies that are refused, su
 lost, dead areas, and restarts with and without stored files.
 """
 
+import copy
 import random
 from dataclasses import dataclass, field, replace
 
@@ -38,7 +39,9 @@ class Block:
     state: HeldBlock
     is_enterable: bool = False
     valid_until_ms: int = 0
-    """Until when any part of the train may be in it."""
+    """Until when the front may be in it."""
+    is_unproven: bool = False
+    """A reply has left it unconfirmed, and no earlier permission lasts."""
 
 
 @dataclass
@@ -69,8 +72,8 @@ class PermissionModel:
         size = 2 * len(LENGTHS_M) // area_count
         spans = [range(size * index, size * (index + 1)) for index in range(area_count)]
         self.areas = [Area(span, [it for it in (2, 4, 6) if it in span]) for span in spans]
-        self.stopping_areas = set()
-        # How often the train was permitted, and how often only its rear's area had lapsed.
+        self.stored_blocks, self.stopping_areas = {}, set()
+        # How often the train was permitted, and how often with its rear in a lapsed area.
         self.permitted_count = self.lapsed_rear_count = 0
         self.start_process("start", area_count)
 
@@ -105,12 +108,15 @@ class PermissionModel:
         self.areas = [
             Area(it.segments, it.held_segments, it.is_dead, it.session) for it in self.areas
         ]
-        self.blocks = {}
+        self.blocks = {
+            link: Block(it.state, is_unproven=it.is_unproven)
+            for link, it in self.stored_blocks.items()
+        }
         self.make_call(*call)
 
     def restart_process(self):
         if self.random.random() < 0.25:
-            self.stopping_areas = set()
+            self.stored_blocks, self.stopping_areas = {}, set()
             self.start_process("start", len(self.areas))
         else:
             self.start_process("restart")
@@ -171,6 +177,13 @@ class PermissionModel:
         decision = encode_value(TrainReply, replace(reply, authority=blocks))
         outcome = Outcome.EXECUTED if sent.request else Outcome.SESSION_OPENED
         self.make_call("certify_input", sent.index, outcome, area.session, self.height, *decision)
+        may_cross = len({self.find_area(it).segments for it in self.path}) != 1
+        self.stored_blocks = {
+            link: copy.copy(block)
+            for link, block in self.blocks.items()
+            if len(self.areas) > 1
+            and (may_cross or self.find_area(2 * link) is not self.find_area(self.path[0]))
+        }
 
     def execute_input(self, area, request):
         draw_number = self.random.random
@@ -225,7 +238,7 @@ class PermissionModel:
                 # A validity of 1 has lapsed, but the train still relies on the block.
                 block = Block(state, is_enterable, max(area.valid_until_ms, 1))
                 if reply.unconfirmed_mask >> index & 1:
-                    block = keep_block(state, previous, was_stopped)
+                    block = keep_block(state, previous, was_stopped, sent.requested_ms)
             else:
                 block = previous and restrict_block(
                     state, previous, reply.unconfirmed_mask >> index
@@ -250,7 +263,10 @@ class PermissionModel:
         for segment in self.path[self.path.index(occupied[0]) :]:
             block = self.blocks.get(segment // 2)
             is_usable = block and block.state.segment == segment and not block.state.is_stopped
-            is_usable = is_usable and self.now_ms < block.valid_until_ms
+            if segment in occupied[:-1] and len(self.areas) > 1:
+                is_usable = is_usable and not block.is_unproven
+            else:
+                is_usable = is_usable and self.now_ms < block.valid_until_ms
             if segment in occupied and not is_usable:
                 return []
             if segment not in occupied and not (is_usable and block.is_enterable):
@@ -275,9 +291,8 @@ class PermissionModel:
         lengths_m = [LENGTHS_M[it.segment // 2] for it in expected[len(occupied) - 1 :]]
         assert distance_m == max(0, sum(lengths_m) - front_offset_m)
         self.permitted_count += bool(blocks)
-        rear_area, front_area = self.find_area(occupied[0]), self.find_area(occupied[-1])
         self.lapsed_rear_count += (
-            0 < rear_area.valid_until_ms <= self.now_ms < front_area.valid_until_ms
+            bool(blocks) and self.now_ms >= self.find_area(occupied[0]).valid_until_ms
         )
 
 
@@ -294,14 +309,14 @@ def describe_block(state, previous):
     if previous is None:
         return Block(state)
     is_hidden = previous.state.is_on_sight and state.detection is Detection.UNKNOWN
-    is_stopped = state.is_stopped or previous.state.is_stopped
+    is_stopped = state.is_stopped or previous.state.is_stopped or previous.is_unproven
     return Block(replace(state, is_stopped=is_stopped, is_on_sight=state.is_on_sight or is_hidden))
 
 
-def keep_block(state, previous, was_stopped):
+def keep_block(state, previous, was_stopped, requested_ms):
     """An unconfirmed block is permitted only as before."""
     if previous is None or not previous.valid_until_ms:
-        return Block(state, valid_until_ms=1)
+        return Block(state, valid_until_ms=1, is_unproven=True)
     if state.detection is Detection.OCCUPIED:
         state = replace(state, is_stopped=False)
     elif previous.state.is_on_sight:
@@ -312,7 +327,7 @@ def keep_block(state, previous, was_stopped):
     )
     was_permitted = previous.state.segment == state.segment and not previous.state.is_stopped
     valid_until_ms = previous.valid_until_ms if was_permitted and not was_stopped else 1
-    return Block(state, is_enterable, valid_until_ms)
+    return Block(state, is_enterable, valid_until_ms, is_unproven=valid_until_ms <= requested_ms)
 
 
 def restrict_block(state, previous, is_unconfirmed):

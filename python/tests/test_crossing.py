@@ -201,7 +201,7 @@ def test_derived_request_has_the_lifetime_of_the_applications_request(script):
     assert script.list_permitted(PATH[2:3]) == []
 
 
-def test_lapsed_area_ends_the_permission_at_a_mark_and_under_any_part_of_the_train(script):
+def test_lapsed_area_ends_the_permission_at_a_mark_but_not_behind_the_front(script):
     script.obtain_path()
     script.clock.now_ms += 20_000
     script.planner.request_path(PATH, [0, 3, 4])
@@ -211,8 +211,7 @@ def test_lapsed_area_ends_the_permission_at_a_mark_and_under_any_part_of_the_tra
     script.clock.now_ms += 20_000
     script.planner.request_path(PATH, [0, 3, 4])
     script.accept_request(1)
-    assert script.list_permitted(PATH[2:3]) == PATH[2:]
-    assert script.list_permitted(PATH[1:3]) == []
+    assert script.list_permitted(PATH[1:3]) == PATH[1:]
     assert script.list_permitted(PATH[1:2]) == []
 
 

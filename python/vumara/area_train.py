@@ -27,6 +27,8 @@ class AreaTrain(BaseTrain):
         self.held_links: set[int] = set()
         """Those of the newest reply that no border request has omitted since."""
         self.first_reply_ms: int | None = None
+        self.reply_count = 0
+        """How many replies were certified, also to superseded requests."""
         self.is_silent = False
         self.is_release_refused = False
         """The newest reply is the refusal of a request that omits a held link."""
@@ -82,10 +84,15 @@ class AreaTrain(BaseTrain):
         super()._limit_lifetime(lifetime_ms)
         self._application_lease = self._application_lease.limit_lifetime(lifetime_ms)
 
+    def _handle_superseded_answer(self, answered: PendingInput, answer: Answer) -> None:
+        super()._handle_superseded_answer(answered, answer)
+        self.reply_count += 1
+
     def _handle_answer(self, answered: PendingInput, answer: Answer) -> None:
         is_first, is_request = self.reply is None, answered.input.kind is InputKind.REQUEST
         super()._handle_answer(answered, answer)
         assert self.reply is not None
+        self.reply_count += 1
         if is_first:
             self.first_reply_ms = self._clock()
         links = {block.segment // 2 for block in self.reply.authority}

@@ -4,8 +4,8 @@ This module performs no I/O.
 """
 
 import functools
-from collections.abc import Collection, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from itertools import pairwise, takewhile
 
 from .area_train import SILENCE_MS, AreaTrain
@@ -108,10 +108,8 @@ class _Area:
     @property
     def has_stopped_block(self) -> bool:
         """Whether a block is stopped and not provisional. The other areas know nothing of it."""
-        permission, reply = self.train.permission, self.train.reply
-        return reply is not None and any(
-            permission.is_link_stopped(link, reply) for link in self.kept_links
-        )
+        blocks = self.train.permission.known_blocks
+        return any(blocks[link].is_stopped for link in self.kept_links & blocks.keys())
 
     def get_detection(self, segment: int) -> Detection:
         """Return the detection of a held segment."""
@@ -172,6 +170,18 @@ class Planner:
     def is_deregistering(self, area: int) -> bool:
         """Return whether `area` has yet to accept a deregistration, which must be stored."""
         return self._areas[area].is_deregistering
+
+    def restore_blocks(self, area: int, blocks: Iterable[HeldBlock]) -> None:
+        """Adopt what an earlier process last knew of its blocks in `area`, until that answers."""
+        known_blocks = {block.segment // 2: block for block in blocks}
+        self._areas[area].train.permission.known_blocks = known_blocks
+
+    def list_blocks_to_store(self, area: int) -> tuple[HeldBlock, ...]:
+        """Return what a later process must restore, which is nothing for a path within `area`."""
+        if {each for each, _ in self.path} == {area}:
+            return ()
+        blocks = self._areas[area].train.permission.known_blocks.values()
+        return tuple(replace(block, detection=Detection.UNKNOWN) for block in blocks)
 
     def find_stop_to_store(self, index: int) -> bool | None:
         """Return whether a later process must restore a stop, or `None` if no end is certified."""

@@ -2,7 +2,7 @@
 
 Each has its own file, which is written atomically after its predecessor. So processes that share a
 directory need no lock, and none can shorten the chain that another has stored. An empty file states
-that the area is stopping a network's train, or has yet to accept its deregistration.
+that the area is stopping a network's train, and another has the last known state of its blocks.
 """
 
 import contextlib
@@ -13,20 +13,26 @@ from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
+from .borsh import decode_value, encode_value
 from .chain import follow_link
 from .config import Cluster
+from .crypto import compute_hash
 from .errors import ConfigError, EncodingError
+from .movement import HeldBlock
 from .statement_files import encode_statement_file, list_statement_files, load_stored_statements
 
 RETRY_INTERVAL_MS = 1_000
 PROBE_BYTES = 4_096
 """A smaller file may fit into the metadata of a full file system."""
+BLOCKS_LABEL = b"vumara stored blocks 1"
+"""A file of blocks has this hash of their encoding, and then the encoding."""
 FAILURE_WARNINGS = {
     ".link": "a restart would trust replaced keys until this link is stored",
     ".manifest": "sensors do not report, and a restart would trust the previous epoch, until this"
     " manifest is stored",
     ".stop": "a restart would not know whether the area is stopping the train",
     ".deregistration": "a restart would not deliver the train's deregistration to the area",
+    ".blocks": "a restart would not know the blocks under the train's rear",
     ".replacement": "a restart would trust replaced recovery keys until this file is stored",
 }
 
@@ -48,6 +54,17 @@ def has_stop_file(file: Path) -> bool:
     except OSError as error:
         return not isinstance(error, FileNotFoundError)
     return True
+
+
+def read_blocks_file(file: Path) -> tuple[HeldBlock, ...]:
+    """Return what `LinkWriter.save_blocks` has stored, or nothing if it is missing or damaged."""
+    try:
+        content = file.read_bytes()
+    except OSError:
+        return ()
+    if content[:32] != compute_hash(BLOCKS_LABEL, content[32:]):
+        return ()
+    return tuple(decode_value(tuple[HeldBlock, ...], content[32:]))
 
 
 def load_stored_links(cluster: Cluster) -> Cluster:
@@ -83,9 +100,9 @@ class LinkWriter:
             _probe_directory(cluster.link_directory)
         # Each file with its content, and the epoch that it stores.
         self._files: deque[tuple[Path, bytes, int]] = deque()
-        # Whether each of the trains' files must exist, and whether it was last made to.
-        self._train_files: dict[Path, bool] = {}
-        self._written_train_files: dict[Path, bool] = {}
+        # The newest and the written content of each train's files, or `None` for no file.
+        self._train_files: dict[Path, bytes | None] = {}
+        self._written_train_files: dict[Path, bytes | None] = {}
         self._executor = ThreadPoolExecutor(1, "link-store")
         self._last_write: Future[None] | None = None
         self._retry_at_ms = 0
@@ -112,8 +129,17 @@ class LinkWriter:
 
     def save_stop(self, file: Path, is_stopping: bool, now_ms: int) -> None:
         """Start to create or delete the result of `find_stop_file`, or a deregistration's file."""
-        if (file, is_stopping) not in self._train_files.items():
-            self._train_files[file] = is_stopping
+        self._save_train_file(file, b"" if is_stopping else None, now_ms)
+
+    def save_blocks(self, file: Path, blocks: tuple[HeldBlock, ...], now_ms: int) -> None:
+        """Start to store `blocks` in `file`. A failed write leaves no earlier ones."""
+        encoding = encode_value(tuple[HeldBlock, ...], blocks)
+        content = compute_hash(BLOCKS_LABEL, encoding) + encoding if blocks else None
+        self._save_train_file(file, content, now_ms)
+
+    def _save_train_file(self, file: Path, content: bytes | None, now_ms: int) -> None:
+        if (file, content) not in self._train_files.items():
+            self._train_files[file] = content
             self._start_write(now_ms)
 
     def retry_writes(self, now_ms: int) -> None:
@@ -137,12 +163,12 @@ class LinkWriter:
 
     def _write_files(self) -> None:
         errors: dict[str, OSError] = {}
-        for file, exists in self._train_files.copy().items():
-            if (file, exists) not in self._written_train_files.items():
+        for file, content in self._train_files.copy().items():
+            if (file, content) not in self._written_train_files.items():
                 self._written_train_files.pop(file, None)
                 try:
-                    _write_train_file(file, exists)
-                    self._written_train_files[file] = exists
+                    _write_train_file(file, content)
+                    self._written_train_files[file] = content
                 except OSError as error:
                     errors[FAILURE_WARNINGS[file.suffix]] = error
         while self._files:
@@ -160,14 +186,15 @@ class LinkWriter:
         self._last_warnings = set(errors)
 
 
-def _write_train_file(file: Path, exists: bool) -> None:
-    if exists:
-        _create_directory(file.parent)
-        _replace_file(file, b"")
-    else:
+def _write_train_file(file: Path, content: bytes | None) -> None:
+    # Outdated blocks must not outlive a failed write. An empty file is a marker, and must.
+    if content != b"":
         with contextlib.suppress(FileNotFoundError):
             file.unlink()
             _sync_directory(file.parent)
+    if content is not None:
+        _create_directory(file.parent)
+        _replace_file(file, content)
 
 
 def _probe_directory(directory: Path) -> None:

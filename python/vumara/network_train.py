@@ -15,8 +15,8 @@ from .crossing import NetworkBlock, Planner
 from .device import Clock
 from .errors import ConfigError, EncodingError
 from .layout import compute_distance_m
-from .link_store import find_stop_file, has_stop_file
-from .movement import MAX_PATH_LENGTH, TrainReply
+from .link_store import find_stop_file, has_stop_file, read_blocks_file
+from .movement import MAX_PATH_LENGTH, HeldBlock, TrainReply
 from .network import Area, Network, NetworkSegment
 from .train import collect_marks
 
@@ -29,6 +29,7 @@ class _AreaClient(Client):
     _stop_file: Path | None = None
     _has_saved_stop = False
     _has_saved_deregistration = False
+    _saved_blocks: tuple[HeldBlock, ...] = ()
 
     def add_area_train(self, train: int, area: Area) -> AreaTrain | None:
         """Start the train with the index `train`, unless the client has no keys for it."""
@@ -44,6 +45,12 @@ class _AreaClient(Client):
         self._stop_file = find_stop_file(self.cluster, self.cluster.compute_device(1, train))
         self._has_saved_stop = self._stop_file is not None and has_stop_file(self._stop_file)
         return self._has_saved_stop
+
+    def load_blocks(self) -> tuple[HeldBlock, ...]:
+        """Return the last known state of the blocks of the train of `load_stop`."""
+        if self._stop_file:
+            self._saved_blocks = read_blocks_file(self._stop_file.with_suffix(".blocks"))
+        return self._saved_blocks
 
     def load_deregistration(self) -> bool:
         """Return whether the area had yet to accept a deregistration of that train."""
@@ -65,6 +72,12 @@ class _AreaClient(Client):
         elif self._stop_file:
             self._has_saved_stop = not self._has_saved_stop
             self._link_writer.save_stop(self._stop_file, self._has_saved_stop, self._clock())
+
+    def save_blocks(self, blocks: tuple[HeldBlock, ...]) -> None:
+        """Store the last known state of that train's `blocks`."""
+        if self._stop_file and blocks != self._saved_blocks:
+            file, self._saved_blocks = self._stop_file.with_suffix(".blocks"), blocks
+            self._link_writer.save_blocks(file, blocks, self._clock())
 
 
 class NetworkTrain:
@@ -104,8 +117,10 @@ class NetworkTrain:
             # A stop also applies if the key file has lost the area's section.
             if client.load_stop(train):
                 self._planner.restore_stop(area)
-            if area in self._trains and client.load_deregistration():
-                self._planner.restore_deregistration(area)
+            if area in self._trains:
+                self._planner.restore_blocks(area, client.load_blocks())
+                if client.load_deregistration():
+                    self._planner.restore_deregistration(area)
         self._connected_areas = set(self._trains)
         self._has_requested = False
         # By area, when it was last needed.
@@ -162,7 +177,7 @@ class NetworkTrain:
     ) -> tuple[NetworkBlock, ...]:
         """Return the blocks on which the train may move now, as `Train.get_permitted_path` does.
 
-        Every area that the train is on must have given an unlapsed permission.
+        A block behind the front in a dead area has its last known state.
         """
         return self._planner.get_permitted_path(occupied_segments, self._clock())
 
@@ -203,10 +218,18 @@ class NetworkTrain:
             self._clients[area].disconnect()
         self._connected_areas = needed_areas
         clients = [self._clients[area] for area in needed_areas]
+        reply_count = self._count_replies()
         poll_clients(clients, self._selector, self._clock, timeout_s)
+        # A fenced process gets no reply, and so overwrites no blocks that its successor stores.
+        is_answered = self._count_replies() > reply_count
         for area in self._trains:
             self._clients[area].save_stop(self._planner.find_stop_to_store(area))
             self._clients[area].save_deregistration(self._planner.is_deregistering(area))
+            if is_answered:
+                self._clients[area].save_blocks(self._planner.list_blocks_to_store(area))
+
+    def _count_replies(self) -> int:
+        return sum(train.reply_count for train in self._trains.values())
 
     def wait_until(
         self, condition: Callable[[], bool], timeout_s: float = DEFAULT_TIMEOUT_S

@@ -52,7 +52,7 @@ def test_an_occupancy_of_a_withheld_block_is_an_alarm(cluster, page):
         request_path(client, train, sensors | {1: client.add_sensor(1)}, [0, 2], states)
     with cluster.connect_client() as client:
         train, sensors = client.add_train(0), {block: client.add_sensor(block) for block in states}
-        request_path(client, train, sensors, [0], states)
+        request_path(client, train, sensors, [0], {0: SensorState.OCCUPIED})
         for state in (SensorState.CLEAR, SensorState.CLEAR, SensorState.OCCUPIED):
             report_states(client, sensors, {1: state})
         expect(page.locator("#alarms")).to_contain_text("Occupied without a holder")

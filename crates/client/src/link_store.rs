@@ -1,6 +1,6 @@
 //! Stores the links and manifests that a client has verified, so that it trusts no replaced key and no
 //! earlier epoch after a restart. It also stores which of a network's trains the area is stopping or
-//! has yet to deregister.
+//! has yet to deregister, and the last known state of their blocks.
 //!
 //! Each has its own file, which is written atomically after its predecessor. So processes that
 //! share a directory need no lock, and none can shorten the chain that another has stored.
@@ -17,17 +17,19 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{collections::BTreeMap, collections::VecDeque, fs};
 
-use vumara_authority::Encoding;
+use vumara_authority::{Encoding, HeldBlock};
 use vumara_change::SignedLink;
 use vumara_config::{
     ConfigError, StatementFile, Visibility, create_missing_directory, probe_directory,
     replace_file, sync_parent_directory,
 };
-use vumara_protocol::{DeviceId, SignedStatement, StatementError};
+use vumara_protocol::{DeviceId, HashDomain, SignedStatement, StatementError};
 
 use crate::Client;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A file of blocks has this hash of their encoding, and then the encoding. The label states the version.
+const BLOCKS_DOMAIN: HashDomain = HashDomain::new("vumara stored blocks 1");
 
 enum PendingWrite {
     Link {
@@ -39,6 +41,11 @@ enum PendingWrite {
     Marker {
         path: PathBuf,
         exists: bool,
+    },
+    /// The file exists unless there are none.
+    Blocks {
+        path: PathBuf,
+        blocks: Vec<HeldBlock>,
     },
 }
 
@@ -52,6 +59,7 @@ pub struct LinkStore {
     saved_number: u32,
     /// What the writer was last given for each train, and each extension of a marker's file.
     saved_markers: BTreeMap<(DeviceId, &'static str), bool>,
+    saved_blocks: BTreeMap<DeviceId, Vec<HeldBlock>>,
     /// Starts with the first write.
     writer: Option<(Sender<PendingWrite>, JoinHandle<()>)>,
 }
@@ -85,6 +93,7 @@ impl LinkStore {
             saved_statement_count: client.get_statements().len(),
             saved_number: client.get_cluster().configuration_number,
             saved_markers: BTreeMap::new(),
+            saved_blocks: BTreeMap::new(),
             writer: None,
         };
         let result = result.and(store.load_links(client));
@@ -184,6 +193,38 @@ impl LinkStore {
         self.save_marker(client, train, "deregistration", is_pending)
     }
 
+    /// Returns what an earlier process passed to [`Self::save_blocks`], or nothing if the file is
+    /// missing or damaged.
+    pub fn load_blocks(&mut self, client: &Client, train: DeviceId) -> Vec<HeldBlock> {
+        let bytes = match fs::read(self.get_train_path(client, train, "blocks")) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                self.saved_blocks.insert(train, Vec::new());
+                return Vec::new();
+            }
+            result => result.unwrap_or_default(),
+        };
+        (bytes.split_first_chunk())
+            .filter(|(digest, encoding)| BLOCKS_DOMAIN.hash_bytes(encoding).0 == **digest)
+            .and_then(|(_, encoding)| borsh::from_slice(encoding).ok())
+            .unwrap_or_default()
+    }
+
+    /// Stores the last known state of the `blocks` that `train` holds in the area of `client`, like a
+    /// link. A failed write leaves no earlier state.
+    pub fn save_blocks(
+        &mut self,
+        client: &Client,
+        train: DeviceId,
+        blocks: Vec<HeldBlock>,
+    ) -> io::Result<()> {
+        if self.saved_blocks.get(&train) == Some(&blocks) {
+            return Ok(());
+        }
+        self.saved_blocks.insert(train, blocks.clone());
+        let path = self.get_train_path(client, train, "blocks");
+        self.queue_write(client, PendingWrite::Blocks { path, blocks })
+    }
+
     fn queue_write(&mut self, client: &Client, write: PendingWrite) -> io::Result<()> {
         let (sender, _) = match &mut self.writer {
             Some(writer) => writer,
@@ -256,6 +297,10 @@ impl Writer {
         while is_open {
             match receiver.recv_timeout(RETRY_INTERVAL) {
                 Ok(write) => {
+                    if let PendingWrite::Blocks { path, .. } = &write {
+                        // An earlier write may be failing. This one reports its own error.
+                        _ = remove_stored_file(path);
+                    }
                     writes.retain(|earlier| !write.supersedes(earlier));
                     writes.push_back(write);
                 }
@@ -284,7 +329,14 @@ impl Writer {
         match write {
             PendingWrite::Link { path, encoding } => write_bytes(path, encoding),
             PendingWrite::Marker { path, exists } if *exists => write_bytes(path, &[]),
-            PendingWrite::Marker { path, .. } => remove_stored_file(path),
+            PendingWrite::Blocks { path, blocks } if !blocks.is_empty() => {
+                let encoding = borsh::to_vec(blocks).expect("a vector accepts all bytes");
+                let digest = BLOCKS_DOMAIN.hash_bytes(&encoding);
+                write_bytes(path, &[&digest.0[..], &encoding].concat())
+            }
+            PendingWrite::Marker { path, .. } | PendingWrite::Blocks { path, .. } => {
+                remove_stored_file(path)
+            }
             PendingWrite::Statement(signed) => {
                 StatementFile::write_statement(directory, signed)?;
                 (self.stored_epoch).fetch_max(signed.statement.epoch, Ordering::Release);
@@ -307,7 +359,8 @@ impl PendingWrite {
         match (self, earlier) {
             // No link of an earlier epoch is read again.
             (Self::Statement(it), Self::Link { .. }) => it.statement.get_manifest().is_some(),
-            (Self::Marker { path, .. }, Self::Marker { path: other, .. }) => path == other,
+            (Self::Marker { path, .. }, Self::Marker { path: other, .. })
+            | (Self::Blocks { path, .. }, Self::Blocks { path: other, .. }) => path == other,
             _ => false,
         }
     }
@@ -319,6 +372,7 @@ impl PendingWrite {
                 "a restart would not know whether the area is stopping the train, or lacks its \
                  deregistration"
             }
+            Self::Blocks { .. } => "a restart would not know the blocks under the train's rear",
             Self::Statement(signed) if signed.statement.get_manifest().is_some() => {
                 "sensors do not report, and a restart would trust the previous epoch, until this \
                  manifest is stored"

@@ -387,8 +387,8 @@ fn added_devices_start_from_the_original_cluster_file() {
     assert_eq!(fixture.read_detection(block), Detection::Occupied);
 }
 
-#[test]
-fn overrun_into_a_block_that_a_change_has_added_ends_the_permission() {
+/// `is_permitted` tells whether the train may move while it is on some segments.
+fn check_overrun_into_added_block(is_permitted: impl Fn(&TrainClient, &[SegmentId]) -> bool) {
     let fixture = Fixture::new(30_000, 60_000);
     let [layout, longer_layout] = [BLOCK_COUNT, BLOCK_COUNT + 1].map(Layout::straight_line);
     let keys = fixture.derive_keys(BLOCK_COUNT, 0);
@@ -411,16 +411,35 @@ fn overrun_into_a_block_that_a_change_has_added_ends_the_permission() {
     let (request, start) = (Request::Move { path, marks: 1 }, Instant::now());
     loop {
         train.send_request(&request, TIMEOUT).unwrap();
-        let blocks = train.get_permitted_path(&[last, added]);
-        // A permission that is still valid excludes a lapse as the cause of empty `blocks`.
-        if !train.get_permitted_path(&[last]).is_empty() {
+        let is_overrun_permitted = is_permitted(&train, &[last, added]);
+        // A permission that is still valid excludes a lapse as the cause of no permission.
+        if is_permitted(&train, &[last]) {
             return assert!(
-                blocks.is_empty(),
+                !is_overrun_permitted,
                 "the overrun into the added block has not ended the permission"
             );
         }
         assert!(start.elapsed() < TIMEOUT, "the train has no permission");
     }
+}
+
+#[test]
+fn overrun_into_a_block_that_a_change_has_added_ends_the_permission() {
+    check_overrun_into_added_block(|train, occupied| {
+        !train.get_permitted_path(occupied).is_empty()
+    });
+}
+
+#[test]
+#[should_panic(expected = "the overrun into the added block has not ended the permission")]
+#[expect(
+    deprecated,
+    reason = "programs of 0.4.0 state their position by a predicate"
+)]
+fn predicate_shows_an_overrun_into_a_block_that_a_change_has_added() {
+    check_overrun_into_added_block(|train, occupied| {
+        !(train.get_permitted_blocks(|it| occupied.contains(&it))).is_empty()
+    });
 }
 
 #[test]

@@ -8,6 +8,7 @@ use std::process::Command;
 
 use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 use support::*;
+use vumara_authority::HeldBlock;
 use vumara_client::LinkStore;
 use vumara_protocol::DeviceId;
 
@@ -54,4 +55,26 @@ fn a_stop_file_that_cannot_be_examined_counts_as_a_stop() {
     let mut store = LinkStore::open(directory.path(), &mut mock.client).unwrap();
     assert!(store.has_stop(&mock.client, DeviceId(1)));
     assert!(!store.has_stop(&mock.client, DeviceId(2)));
+}
+
+#[test]
+fn stored_blocks_are_restored_unless_they_are_damaged_or_replaced() {
+    let (directory, mut mock) = (tempfile::tempdir().unwrap(), MockCluster::new());
+    let path = (directory.path()).join(format!("{}-1.blocks", mock.cluster.id));
+    let mut restart = |blocks: &[HeldBlock]| {
+        let mut store = LinkStore::open(directory.path(), &mut mock.client).unwrap();
+        let restored = store.load_blocks(&mock.client, DeviceId(1));
+        (store.save_blocks(&mock.client, DeviceId(1), blocks.to_vec())).unwrap();
+        restored
+    };
+    let mut blocks = create_grant(&[0, 2]).authority;
+    (blocks[0].speed_limit_kmh, blocks[1].is_stopped) = (Some(30), true);
+    assert_eq!(restart(&blocks), []);
+    assert_eq!(restart(&blocks), blocks);
+    let mut bytes = fs::read(&path).unwrap();
+    let stop_index = bytes.len() - 2;
+    bytes[stop_index] = 0;
+    fs::write(&path, bytes).unwrap();
+    assert_eq!(restart(&[]), []);
+    assert!(!path.exists());
 }

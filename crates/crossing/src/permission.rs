@@ -11,9 +11,11 @@ use crate::{Planner, SILENCE_TIMEOUT_US};
 /// What one area's replies and lifetime allow in a block, by rules 11 and 12.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AreaPermission {
-    /// The block's limits, with `is_on_sight` as the train must obey it.
+    /// The block's last known limits, with `is_on_sight` as the train must obey it.
     pub held: HeldBlock,
-    /// Whether a train that is not in the block yet may enter it.
+    /// Whether the train relies on the block, and the area's lifetime has not lapsed.
+    pub is_current: bool,
+    /// Whether a train that is not in the block yet may enter it, if it `is_current`.
     pub is_passable: bool,
 }
 
@@ -31,8 +33,7 @@ pub struct PermittedBlock {
 ///
 /// `occupied_indexes` has the index of each segment that the train is on, or `None` for one that is
 /// not in the path. `find_permission` takes an index and that of the front. It returns `None`
-/// beyond the path, and unless the segment has an unlapsed permission in the path's direction. The rear
-/// needs one like the front: an area that no longer answers may have stopped the train.
+/// beyond the path, and unless a certificate has listed the segment in the path's direction.
 pub fn find_permitted_range(
     occupied_indexes: impl Iterator<Item = Option<usize>> + Clone,
     find_permission: impl Fn(usize, usize) -> Option<AreaPermission>,
@@ -42,10 +43,12 @@ pub fn find_permitted_range(
     let front_index = occupied_indexes.clone().max()??;
     let may_move_in = |index| {
         occupied_indexes.clone().any(|it| it == Some(index))
-            && find_permission(index, front_index).is_some_and(|it| !it.held.is_stopped)
+            && find_permission(index, front_index)
+                .is_some_and(|it| !it.held.is_stopped && (it.is_current || index < front_index))
     };
-    let may_enter =
-        |&index: &usize| find_permission(index, front_index).is_some_and(|it| it.is_passable);
+    let may_enter = |&index: &usize| {
+        find_permission(index, front_index).is_some_and(|it| it.is_current && it.is_passable)
+    };
     (rear_index..=front_index).all(may_move_in).then(|| {
         let end = front_index + 1 + (front_index + 1..).take_while(may_enter).count();
         (front_index, rear_index..end)
@@ -58,7 +61,7 @@ impl Planner {
     ///
     /// `occupied_segments` are all that any part of the train is on, in either direction.
     /// `find_permission` takes a segment and the path beyond the train's front. It returns `None`
-    /// unless that area's permission covers the segment in this direction, and has not lapsed.
+    /// unless the client of that area knows the segment as held in this direction.
     pub fn get_permitted_blocks(
         &self,
         now_us: u64,

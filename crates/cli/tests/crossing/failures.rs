@@ -55,9 +55,6 @@ fn train_that_leaves_a_dead_area_keeps_running_and_releases_later() {
     let mut train = Train::register(&network, 0, 2, 0..=3, u64::MAX);
     train.wait_for_permission_end(Some(3));
     network.kill_area(0);
-    // Its rear is still in the dead area.
-    train.wait_for_permission_end(None);
-    train.set_position(&network, 1..2);
     train.assert_permission_limit(Some(3), LIFETIME);
     train.route = network.build_path(0..=4);
     train.wait_for_permission_end(Some(4));

@@ -1,6 +1,6 @@
 //! What a [`crate::NetworkClient`] needs of each area's client.
 
-use vumara_authority::{Encoding, Request, SegmentId};
+use vumara_authority::{Encoding, HeldBlock, Request, SegmentId};
 use vumara_crossing::AreaPermission;
 use vumara_protocol::DeviceId;
 
@@ -47,6 +47,19 @@ impl Client {
         is_ahead: impl Fn(SegmentId) -> bool,
     ) -> Option<AreaPermission> {
         (self.trains[train.0 as usize].permission).find_block_permission(now, segment, is_ahead)
+    }
+
+    /// Returns the last known state of each block that `train` holds.
+    pub(crate) fn get_known_blocks(&self, train: TrainHandle) -> &[HeldBlock] {
+        &self.trains[train.0 as usize].permission.known_blocks
+    }
+
+    /// Adopts what an earlier process of `train` last knew, unless the cluster has answered.
+    pub(crate) fn restore_blocks(&mut self, train: TrainHandle, blocks: Vec<HeldBlock>) {
+        let permission = &mut self.trains[train.0 as usize].permission;
+        if permission.reply.is_none() {
+            permission.known_blocks = blocks;
+        }
     }
 
     /// Makes the client look for a later epoch while all its groups are suspended. A train can hold

@@ -80,6 +80,7 @@ impl NetworkTrainClient {
             let listed_device =
                 class.and_then(|it| area_client.get_cluster().roster.get_device_id(it));
             if let Some(device) = devices.get(&area).copied().or(listed_device) {
+                let blocks = store.load_blocks(area_client, device);
                 let is_deregistering = store.has_deregistration(area_client, device);
                 if store.has_stop(area_client, device) {
                     client.restore_stop(train, area);
@@ -87,6 +88,7 @@ impl NetworkTrainClient {
                 if is_deregistering {
                     client.restore_deregistration(train, area);
                 }
+                client.restore_blocks(train, area, blocks);
             }
         }
         let mut connected = Self {
@@ -132,7 +134,9 @@ impl NetworkTrainClient {
 
     fn run_once(&mut self, deadline: Micros) -> Result<(), NetworkClientError> {
         self.transport.run_once(&mut self.client, deadline)?;
+        let mut is_answered = false;
         while let Some(event) = self.client.poll_event() {
+            is_answered |= matches!(event.event, Event::Answered { .. });
             if let Event::Answered {
                 certificate,
                 is_superseded: false,
@@ -160,6 +164,10 @@ impl NetworkTrainClient {
             }
             let is_pending = self.client.get_planner(self.train).is_deregistering(area);
             store.save_deregistration(client, device, is_pending)?;
+            if is_answered {
+                let blocks = self.client.list_blocks_to_store(self.train, area);
+                store.save_blocks(client, device, blocks)?;
+            }
         }
         Ok(())
     }

@@ -11,7 +11,7 @@ mod train;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
-use vumara_authority::{Encoding, TrainReply};
+use vumara_authority::{Detection, Encoding, HeldBlock, TrainReply};
 use vumara_crossing::{PermittedBlock, Planner};
 use vumara_layout::{AreaId, Network, NetworkBlock, NetworkSegment};
 use vumara_protocol::{DeviceClass, DeviceKeys, Outcome, REPLICA_COUNT, ReplicaMask};
@@ -181,6 +181,36 @@ impl NetworkClient {
         (self.trains[train.0 as usize].planner).restore_deregistration(area);
     }
 
+    /// Adopts what an earlier process last knew of the blocks of `train` in `area`, until that area
+    /// answers. Call it after [`Self::add_train`] with [`crate::LinkStore::load_blocks`]. Without it, a
+    /// train that starts with its rear in a dead area has no permission.
+    pub fn restore_blocks(
+        &mut self,
+        train: NetworkTrainHandle,
+        area: AreaId,
+        blocks: Vec<HeldBlock>,
+    ) {
+        if let Some(handle) = self.get_train(train).find_handle(area) {
+            self.get_area_client_mut(area)
+                .restore_blocks(handle, blocks);
+        }
+    }
+
+    /// Returns what a later process must restore of the blocks of `train` in `area`, which is nothing
+    /// while its path lies in that area alone. Pass it to [`crate::LinkStore::save_blocks`] for every area
+    /// after each [`Event::Answered`], which a fenced process no longer gets.
+    pub fn list_blocks_to_store(&self, train: NetworkTrainHandle, area: AreaId) -> Vec<HeldBlock> {
+        let (train, client) = (self.get_train(train), self.get_area_client(area));
+        let path = train.planner.get_path();
+        let may_cross = path.is_empty() || path.iter().any(|it| it.area != area);
+        let handle = train.find_handle(area).filter(|_| may_cross);
+        let blocks = handle.map_or(&[][..], |it| client.get_known_blocks(it));
+        Vec::from_iter(blocks.iter().map(|&held| HeldBlock {
+            detection: Detection::Unknown,
+            ..held
+        }))
+    }
+
     fn list_cluster_ids(&self) -> Vec<[u8; 16]> {
         Vec::from_iter(self.network.areas().iter().map(|area| area.cluster_id))
     }
@@ -189,6 +219,7 @@ impl NetworkClient {
     /// a new process would restore.
     pub fn restart_train(&mut self, now: Micros, train: NetworkTrainHandle) {
         let mut planner = Planner::new(&self.list_cluster_ids());
+        let mut stored_blocks = Vec::new();
         for area in self.network.area_ids() {
             if self.get_planner(train).find_stop_to_store(area) == Some(true) {
                 planner.restore_stop(area);
@@ -196,8 +227,12 @@ impl NetworkClient {
             if self.get_planner(train).is_deregistering(area) {
                 planner.restore_deregistration(area);
             }
+            stored_blocks.push((area, self.list_blocks_to_store(train, area)));
         }
         self.trains[train.0 as usize].restart(now, planner, &mut self.areas);
+        for (area, blocks) in stored_blocks {
+            self.restore_blocks(train, area, blocks);
+        }
     }
 
     /// Calls [`Client::replace_keys`] in `area`, or gives the train its first keys there.

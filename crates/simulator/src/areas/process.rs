@@ -6,6 +6,7 @@ use crate::{CLIENT_COUNT, Micros, Random};
 use rand::RngExt;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
+use vumara_authority::HeldBlock;
 use vumara_client::{Action, Client, ConnectionError, ConnectionId, Endpoint, NetworkClient};
 use vumara_layout::{AreaId, Network};
 use vumara_protocol::{DeviceClass, DeviceKeys, SignedStatement};
@@ -15,6 +16,7 @@ use vumara_protocol::{DeviceClass, DeviceKeys, SignedStatement};
 pub(super) struct StoredFiles {
     pub(super) manifests: BTreeMap<AreaId, Vec<SignedStatement>>,
     pub(super) stops: BTreeSet<AreaId>,
+    pub(super) blocks: BTreeMap<AreaId, Vec<HeldBlock>>,
 }
 
 pub(super) struct DeviceProcess {

@@ -64,6 +64,9 @@ impl Train {
         let group = client.add_group();
         (client.add_train(now, group, keys)).expect("the keys are the train's");
         (process.files.stops.iter()).for_each(|area| client.restore_stop(HANDLE, *area));
+        for (&area, blocks) in &process.files.blocks {
+            client.restore_blocks(HANDLE, area, blocks.clone());
+        }
     }
 
     pub(super) fn get_front(&self) -> u32 {
