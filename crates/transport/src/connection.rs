@@ -10,14 +10,14 @@ use bytes::{Bytes, BytesMut};
 use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::{
     AckFrequencyConfig, DatagramEvent, Endpoint, EndpointConfig, MtuDiscoveryConfig,
-    RandomConnectionIdGenerator, TransportConfig, VarInt,
+    TransportConfig, VarInt,
 };
 use vumara_protocol::ReplicaId;
 
 use crate::budget::{Budget, CONTROL_BYTE_NS, DATAGRAM_NS, FRAME_BYTE_NS};
 use crate::credentials::PeerKeys;
 use crate::credentials::challenge::create_proof;
-use crate::{Datagram, Network};
+use crate::{ConnectionTag, Datagram, Network};
 
 /// An unanswered first datagram is repeated this often, without QUIC's exponential backoff.
 const DIAL_INTERVAL: Duration = Duration::from_millis(25);
@@ -106,16 +106,16 @@ fn create_transport_config(remote: SocketAddr) -> Arc<TransportConfig> {
     Arc::new(config)
 }
 
-/// The socket identifies the connection, so each has its own endpoint and no connection ID.
-fn create_endpoint() -> Endpoint {
-    let mut config = EndpointConfig::default();
+/// The socket identifies the connection, so each has its own endpoint.
+fn create_endpoint() -> (Endpoint, ConnectionTag) {
+    let (mut config, tag) = (EndpointConfig::default(), ConnectionTag::generate());
     // QUIC skips packet numbers at random, which would make tests in virtual time unrepeatable.
     #[cfg(test)]
     config.rng_seed(Some([0; 32]));
-    (config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(0))))
+    (config.cid_generator(move || tag.create_id_generator()))
         .max_udp_payload_size(MAX_LOOPBACK_DATAGRAM_BYTES)
         .expect("the size is within QUIC's range");
-    Endpoint::new(Arc::new(config), None, true, None)
+    (Endpoint::new(Arc::new(config), None, true, None), tag)
 }
 
 /// What a dialer repeats until the listener's handshake answers it.
@@ -130,6 +130,7 @@ struct UnansweredDial {
 pub(crate) struct Connection<S> {
     socket: S,
     endpoint: Endpoint,
+    pub tag: ConnectionTag,
     pub quic: quinn_proto::Connection,
     pub started_at: Instant,
     pub is_readable: bool,
@@ -139,10 +140,16 @@ pub(crate) struct Connection<S> {
 }
 
 impl<S> Connection<S> {
-    fn new(now: Instant, socket: S, endpoint: Endpoint, quic: quinn_proto::Connection) -> Self {
+    fn new(
+        now: Instant,
+        socket: S,
+        (endpoint, tag): (Endpoint, ConnectionTag),
+        quic: quinn_proto::Connection,
+    ) -> Self {
         Self {
             socket,
             endpoint,
+            tag,
             quic,
             started_at: now,
             is_readable: false,
@@ -161,7 +168,7 @@ impl<S> Connection<S> {
         let (mut config, id) = (keys.client.clone(), keys.create_dial_id(dialer));
         (config.transport_config(create_transport_config(remote)))
             .initial_dst_cid_provider(Arc::new(move || id));
-        let mut endpoint = create_endpoint();
+        let (mut endpoint, tag) = create_endpoint();
         // The name is not verified, and an address suppresses the server name extension.
         let (_, mut quic) = endpoint.connect(now, config, remote, "0.0.0.0")?;
         let mut datagram = Vec::new();
@@ -173,14 +180,14 @@ impl<S> Connection<S> {
         });
         Ok(Self {
             dial,
-            ..Self::new(now, socket, endpoint, quic)
+            ..Self::new(now, socket, (endpoint, tag), quic)
         })
     }
 
     pub fn accept(now: Instant, socket: S, keys: &PeerKeys, first: Datagram<'_>) -> Result<Self> {
         let mut config = keys.server.clone();
         (config.transport_config(create_transport_config(first.source))).migration(false);
-        let mut endpoint = create_endpoint();
+        let (mut endpoint, tag) = create_endpoint();
         endpoint.set_server_config(Some(Arc::new(config)));
         let response = &mut Vec::new();
         let event = endpoint.handle(now, first.source, None, None, first.bytes.into(), response);
@@ -190,7 +197,7 @@ impl<S> Connection<S> {
         let (_, quic) =
             (endpoint.accept(incoming, now, response, None)).map_err(|error| error.cause)?;
         endpoint.set_server_config(None);
-        Ok(Self::new(now, socket, endpoint, quic))
+        Ok(Self::new(now, socket, (endpoint, tag), quic))
     }
 
     /// Makes one read, and passes the frames that `budget` covers to `deliver`.
@@ -201,7 +208,7 @@ impl<S> Connection<S> {
         budget: &mut Budget,
         mut deliver: impl FnMut(Bytes, Instant, &mut Budget),
     ) {
-        let remote = self.quic.remote_address();
+        let (remote, was_established) = (self.quic.remote_address(), self.is_established());
         budget.charge_work(DATAGRAM_NS / 2);
         self.is_readable = network.receive_datagrams(Some(&self.socket), |datagram| {
             if budget.is_overdrawn() {
@@ -233,6 +240,9 @@ impl<S> Connection<S> {
             }
             budget.charge_work(DATAGRAM_NS + control_bytes as u64 * CONTROL_BYTE_NS);
         });
+        if !was_established && self.is_established() {
+            network.filter_datagrams(&self.socket, self.tag);
+        }
         // An ICMP error also makes the socket readable, and must not hasten the next dial.
         if self.dial.is_none() {
             self.deadline = now;
@@ -245,7 +255,7 @@ impl<S> Connection<S> {
 
     /// Fails with the reason if the connection has ended.
     pub fn check_state(&mut self) -> Result<()> {
-        // With one connection and no connection IDs, the endpoint has nothing to route by them.
+        // These ask for further connection IDs, which a connection that never migrates does not need.
         while self.quic.poll_endpoint_events().is_some() {}
         while let Some(event) = self.quic.poll() {
             if let quinn_proto::Event::ConnectionLost { reason } = event {

@@ -24,12 +24,13 @@
 //!   socket is not read, for at most 65 ms. No peer is disconnected as a penalty.
 //! - **Outsiders:** A handshake starts only if its first datagram has a MAC under the pair's X25519
 //!   secret. That can be replayed, so it costs the peer nothing, and takes one of 4 slots for 2 s.
-//!   Beyond those the dialer must answer a challenge to its address, in one more round trip. A host
-//!   that can forge a peer's address and port can spend that peer's budget, so filter forged
-//!   addresses.
+//!   Beyond those the dialer must answer a challenge to its address, in one more round trip. Linux
+//!   drops a connection's packets that lack its [`ConnectionTag`]. A host that reads the link and
+//!   forges a peer's address can spend that peer's budget.
 
 mod budget;
 mod connection;
+mod connection_tag;
 mod credentials;
 mod handshakes;
 pub mod link;
@@ -41,6 +42,7 @@ mod transport;
 mod udp;
 
 pub use budget::Budget;
+pub use connection_tag::ConnectionTag;
 pub use credentials::Credentials;
 pub use link::LinkStatus;
 pub use network::{Datagram, Network};

@@ -6,6 +6,8 @@ use std::time::Instant;
 
 use vumara_protocol::ReplicaId;
 
+use crate::ConnectionTag;
+
 /// A received UDP datagram.
 #[derive(Clone, Copy, Debug)]
 pub struct Datagram<'a> {
@@ -35,6 +37,9 @@ pub trait Network {
         remote: SocketAddr,
         local_ip: Option<IpAddr>,
     ) -> io::Result<Self::Socket>;
+
+    /// Drops the later datagrams to `socket` that lack `tag` before they are queued, where that is possible.
+    fn filter_datagrams(&mut self, _socket: &Self::Socket, _tag: ConnectionTag) {}
 
     /// Sends `bytes` as datagrams of `segment_bytes`. A failure is packet loss.
     fn send_datagrams(&mut self, socket: &Self::Socket, bytes: &[u8], segment_bytes: usize);

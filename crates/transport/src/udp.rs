@@ -161,6 +161,13 @@ impl Network for UdpNetwork {
         self.connect_socket(peer, local, remote)
     }
 
+    #[cfg(target_os = "linux")]
+    fn filter_datagrams(&mut self, socket: &UdpSocket, tag: crate::ConnectionTag) {
+        if let Err(error) = socket.socket.attach_filter(&tag.create_socket_filter()) {
+            tracing::debug!(remote = %socket.remote, %error, "cannot filter forged datagrams");
+        }
+    }
+
     fn send_datagrams(&mut self, socket: &UdpSocket, bytes: &[u8], segment_bytes: usize) {
         for contents in bytes.chunks(segment_bytes * socket.state.max_gso_segments()) {
             let transmit = Transmit {
@@ -250,5 +257,41 @@ mod tests {
             assert_eq!(receiver.recv_from(&mut [0]).unwrap().1.ip(), expected);
             network.set_rerouted_peers(ReplicaMask::of(peer));
         }
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn kernel_drops_datagrams_without_the_tag() {
+        let (mut poll, tag) = (
+            mio::Poll::new().unwrap(),
+            crate::ConnectionTag([1, 2, 3, 4]),
+        );
+        let address = (Ipv4Addr::LOCALHOST, 0).into();
+        let mut network = UdpNetwork::bind(address, poll.registry()).unwrap();
+        let sender = std::net::UdpSocket::bind(address).unwrap();
+        let socket = (network.dial_peer(ReplicaId::FIRST, sender.local_addr().unwrap())).unwrap();
+        network.filter_datagrams(&socket, tag);
+        let datagrams: [&[u8]; _] = [
+            &[],
+            &[0x40, 1, 2, 3],
+            &[0x40, 1, 2, 3, 5, 0],
+            &[0x40, 0, 0, 0, 1, 5, 1, 2, 3, 4],
+            &[0xc0, 1, 2, 3, 4, 0, 0, 0, 0, 0],
+            &[0x40, 1, 2, 3, 4, 0],
+            &[0xc0, 0, 0, 0, 1, 5, 1, 2, 3, 4],
+        ];
+        let destination = socket.socket.local_addr().unwrap().as_socket().unwrap();
+        for datagram in datagrams {
+            sender.send_to(datagram, destination).unwrap();
+        }
+        let expected = Vec::from_iter(datagrams.into_iter().filter(|bytes| tag.is_in(bytes)));
+        assert_eq!(expected, datagrams[5..]);
+        let (mut received, mut events) = (Vec::new(), mio::Events::with_capacity(1));
+        while received.len() < expected.len() {
+            (poll.poll(&mut events, Some(Duration::from_secs(60)))).unwrap();
+            assert!(!events.is_empty(), "received={received:?}");
+            network.receive_datagrams(Some(&socket), |it| received.push(it.bytes.to_vec()));
+        }
+        assert_eq!(received, expected);
     }
 }

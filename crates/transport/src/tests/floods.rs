@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 
 use super::*;
+use crate::connection::Connection;
 
 const NEAR: Conditions = Conditions {
     round_trip: Duration::from_millis(1),
@@ -12,12 +13,24 @@ const NEAR: Conditions = Conditions {
     ..DISTANT
 };
 
-fn get_connection(world: &mut World, index: usize, peer: usize) -> &mut quinn_proto::Connection {
+fn find_connection(world: &mut World, index: usize, peer: usize) -> &mut Connection<Socket> {
     let mut peers = world.get_replica(index).peers.iter_mut();
     let peer = peers
         .find(|candidate| candidate.id == get_id(peer))
         .unwrap();
-    &mut peer.active.as_mut().unwrap().connection.quic
+    &mut peer.active.as_mut().unwrap().connection
+}
+
+fn get_connection(world: &mut World, index: usize, peer: usize) -> &mut quinn_proto::Connection {
+    &mut find_connection(world, index, peer).quic
+}
+
+/// Returns a packet that has the connection ID of replica 0 for `peer`, and does not decrypt.
+fn forge_tagged_packet(world: &mut World, peer: usize) -> [u8; 1_400] {
+    let (mut packet, tag) = ([0x40; _], find_connection(world, 0, peer).tag);
+    let id = tag.create_id_generator().generate_cid();
+    packet[1..=id.len()].copy_from_slice(&id);
+    packet
 }
 
 /// Replica 2 floods replica 0 for 1 s. Checks that replica 1 is not delayed, and that replica 2 is
@@ -63,28 +76,34 @@ fn a_flood_of_bytes_that_do_not_decrypt_is_throttled() {
     let statistics = run_flood(|world| {
         let source = get_connection(world, 0, 2).remote_address();
         let destination = get_connection(world, 2, 0).remote_address();
-        (0..20).for_each(|_| {
-            world
-                .wire
-                .borrow_mut()
-                .send_packet(source, destination, &[0x40; 1_400])
-        });
+        let packet = forge_tagged_packet(world, 2);
+        (0..20).for_each(|_| (world.wire.borrow_mut()).send_packet(source, destination, &packet));
     });
+    assert_below(1_000_000, statistics.udp_rx.bytes);
     assert_below(statistics.udp_rx.bytes, 3_700_000);
+}
+
+#[test]
+fn packets_with_the_forged_address_of_a_peer_do_not_delay_that_peer() {
+    run_impersonation(|_| [0x40; _]);
 }
 
 /// Only decrypting a packet shows its sender. See `journal/rollback-and-forged-addresses.md`.
 #[test]
 #[should_panic(expected = "a vote of the impersonated peer is late")]
-fn packets_with_the_forged_address_of_a_peer_do_not_delay_that_peer() {
+fn forged_packets_of_a_host_that_reads_the_link_do_not_delay_the_peer() {
+    run_impersonation(|world| forge_tagged_packet(world, 1));
+}
+
+/// Floods replica 0 from the address of replica 1.
+fn run_impersonation(forge_packet: fn(&mut World) -> [u8; 1_400]) {
     let mut world = World::connect(2, NEAR);
+    let packet = forge_packet(&mut world);
     let source = get_connection(&mut world, 0, 1).remote_address();
     let destination = get_connection(&mut world, 1, 0).remote_address();
     let start = world.read_clock();
     for _ in 0..200 {
-        (0..20).for_each(|_| {
-            (world.wire.borrow_mut()).send_packet(source, destination, &[0x40; 1_400])
-        });
+        (0..20).for_each(|_| (world.wire.borrow_mut()).send_packet(source, destination, &packet));
         world.send_message(1, 0, Vote, 200);
         world.run_for(ms(1));
     }

@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use vumara_protocol::{Priority, REPLICA_COUNT, ReplicaId, ReplicaMask, SigningKey};
 
 use crate::credentials::parse_dial_id;
-use crate::{Credentials, Datagram, Event, Network, Transport};
+use crate::{ConnectionTag, Credentials, Datagram, Event, Network, Transport};
 
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
 const LISTENER_PORT: u16 = 1;
@@ -74,6 +74,7 @@ pub struct Wire {
     random: ChaCha8Rng,
     in_flight: BTreeMap<(Instant, usize), (SocketAddr, Packet)>,
     sockets: BTreeMap<SocketKey, (Option<ReplicaId>, VecDeque<Packet>)>,
+    filters: BTreeMap<SocketKey, ConnectionTag>,
     line_idle_times: BTreeMap<usize, Instant>,
     last_port: u16,
 }
@@ -123,6 +124,7 @@ pub struct Socket(Rc<RefCell<Wire>>, SocketKey);
 impl Drop for Socket {
     fn drop(&mut self) {
         self.0.borrow_mut().sockets.remove(&self.1);
+        self.0.borrow_mut().filters.remove(&self.1);
     }
 }
 
@@ -154,6 +156,10 @@ impl Network for Host {
     ) -> io::Result<Socket> {
         let Socket(wire, (listener, _)) = &self.0;
         Ok(open_socket(wire, (*listener, Some(remote)), Some(peer)))
+    }
+
+    fn filter_datagrams(&mut self, Socket(wire, key): &Socket, tag: ConnectionTag) {
+        wire.borrow_mut().filters.insert(*key, tag);
     }
 
     fn send_datagrams(&mut self, socket: &Socket, bytes: &[u8], segment_bytes: usize) {
@@ -226,6 +232,7 @@ impl World {
             random: ChaCha8Rng::seed_from_u64(1),
             in_flight: BTreeMap::new(),
             sockets: BTreeMap::new(),
+            filters: BTreeMap::new(),
             line_idle_times: BTreeMap::new(),
             last_port: LISTENER_PORT,
         };
@@ -353,6 +360,7 @@ impl World {
                 .filter(|&source| wire.sockets.contains_key(&(destination, Some(source))));
             if let Some((peer, queue)) = wire.sockets.get_mut(&(destination, remote))
                 && queue.len() < SOCKET_BUFFER_COUNT
+                && (wire.filters.get(&(destination, remote))).is_none_or(|tag| tag.is_in(&packet.1))
             {
                 queue.push_back(packet);
                 ready.push((get_host(destination), *peer));
