@@ -243,8 +243,11 @@ impl<S> Connection<S> {
         if !was_established && self.is_established() {
             network.filter_datagrams(&self.socket, self.tag);
         }
-        // An ICMP error also makes the socket readable, and must not hasten the next dial.
-        if self.dial.is_none() {
+        if was_established && self.is_established() {
+            // Whatever QUIC has to answer leaves with the link's next frames.
+            self.deadline = self.find_timeout().unwrap_or(now).min(self.deadline);
+        } else if self.dial.is_none() {
+            // An ICMP error also makes the socket readable, and must not hasten the next dial.
             self.deadline = now;
         }
     }

@@ -169,6 +169,13 @@ impl Network for UdpNetwork {
     }
 
     fn send_datagrams(&mut self, socket: &UdpSocket, bytes: &[u8], segment_bytes: usize) {
+        if bytes.len() <= segment_bytes.min(DATAGRAM_BYTES.into()) {
+            // Without an address or a control message, the kernel uses the socket's cached route.
+            if let Err(error) = socket.socket.send(bytes) {
+                self.warn_of_small_mtu(socket.remote, &error);
+            }
+            return;
+        }
         for contents in bytes.chunks(segment_bytes * socket.state.max_gso_segments()) {
             let transmit = Transmit {
                 destination: socket.remote,

@@ -110,7 +110,6 @@ impl Link {
         let Ok(Header { offset, content }) = Header::deserialize(&mut payload) else {
             return;
         };
-        self.deadline = self.deadline.min(now);
         self.arrivals
             .record_frame(arrived_at, offset, frame.len() as u64);
         let max_bytes = self.max_message_bytes;
@@ -119,9 +118,14 @@ impl Link {
             Content::Shard(header) => (self.receiver.add_shard(header, payload, max_bytes, budget))
                 .map(|message| deliver(&message)),
             Content::Feedback(feedback) => {
-                return self.handle_feedback(now, arrived_at, &feedback, budget);
+                self.handle_feedback(now, arrived_at, &feedback, budget);
+                None
             }
         };
+        let has_pending =
+            (MAX_WAITS.iter()).any(|(priority, _)| self.sender.has_pending(*priority));
+        let due_at = self.get_feedback_time(false).filter(|_| !has_pending);
+        self.deadline = self.deadline.min(due_at.unwrap_or(now));
         budget.charge_work(work.map_or(0, |work| MESSAGE_NS + work.as_nanos() as u64));
     }
 

@@ -50,3 +50,26 @@ fn repeats_on_a_lossy_link_take_no_packets_of_their_own() {
     assert_below(1_500, byte_count);
     assert_below(packet_count, 3.1);
 }
+
+#[test]
+fn a_received_message_causes_no_attempt_to_send() {
+    let mut world = World::connect(2, DISTANT);
+    let mut attempt_count = 0;
+    for _ in 0..100 {
+        world.send_message(1, 0, Vote, 80);
+        world.run_for(Duration::from_micros(24_900));
+        world.paused = Some(0);
+        world.run_for(Duration::from_micros(200));
+        let now = world.read_clock();
+        let (transport, mut message_count) = (world.get_replica(0), 0);
+        transport.receive_events(now, |_| {
+            message_count += 1;
+            Duration::ZERO
+        });
+        assert_eq!(message_count, 1);
+        attempt_count += usize::from(transport.peers[0].get_deadline() <= Some(now));
+        world.paused = None;
+    }
+    // Feedback can be due at that moment.
+    assert_below(attempt_count, 10);
+}
