@@ -272,12 +272,12 @@ impl Tick {
         let forgers = (self.statements).verify_needed(&context.identity.cluster, has_echo_quorum);
         context.forgers = context.forgers.union(forgers);
         self.update_acceptance_deadline(context);
-        if !self.awaits_echoes(context) {
-            self.relay_notarizations(context);
-        }
         self.request_missing_sets(context);
         self.request_logged_sets(context);
         self.cast_votes(context);
+        if !self.postpones_relay(context) {
+            self.relay_notarizations(context);
+        }
         self.forward_decisions(context);
     }
 

@@ -2,7 +2,7 @@
 
 use super::intents::BallotMasks;
 use super::summary::ALL_CLAIMS;
-use super::{Context, Role, Tick};
+use super::{Context, Progress, Role, Tick};
 use crate::agreement::{Decision, get_coordinator, proposes_inclusion};
 use crate::coordination::{FIRST_COORDINATED_BALLOT, INTENT_LEAD};
 use crate::message::{MAX_STATEMENTS_PER_MESSAGE, Message};
@@ -97,13 +97,25 @@ impl Tick {
     /// Returns whether an outstanding echo may still notarize or exclude a set in time. The tick needs
     /// that set's decision too, so the other sets' votes and relays wait, and share one signature, sync
     /// and packet with it. They are still sent by the acceptance deadline.
-    pub(super) fn awaits_echoes(&self, context: &mut Context<'_>) -> bool {
+    fn awaits_echoes(&self, context: &mut Context<'_>) -> bool {
         self.statements.summary.echoed_owners[ALL_CLAIMS] != ReplicaMask::ALL
             && !context
                 .voting_peers
                 .difference(self.echo_senders)
                 .is_empty()
-            && (self.acceptance_deadline).is_some_and(|deadline| !context.is_due(deadline))
+            && self.is_second_round(context)
+    }
+
+    /// A relay also waits for the sync of a first vote, to share its packet, up to the same deadline.
+    pub(super) fn postpones_relay(&self, context: &mut Context<'_>) -> bool {
+        let is_syncing = |it: &Progress| it.voted_ballots != 0 && it.durable_ballot == 0;
+        !self.statements.summary.disputed_owners.is_empty()
+            && (self.awaits_echoes(context)
+                || self.progress.iter().any(is_syncing) && self.is_second_round(context))
+    }
+
+    fn is_second_round(&self, context: &mut Context<'_>) -> bool {
+        (self.acceptance_deadline).is_some_and(|deadline| !context.is_due(deadline))
     }
 
     /// Counts and sends a vote that has become durable. After ballot 1 the evidence goes with it,
