@@ -63,3 +63,33 @@ The other 26 ms of a typical request are the device's round trip (10), half a ti
 - With liars, the two largest areas were last, although their replicas took half of a core. Reports waited for seconds only in every other second, when 120,000 and 90,000 arrive at once. So they waited for flow control.
 
 So the work is on the cost and number of ticks, and on the flow control of bursts.
+
+## With the new pace and cheaper ticks: e34218f6, one run each
+
+These were other machines, whose hosts withheld less: a median of 4% of a core, and up to 113%. The histories had no violation, but the load generator's monitor reported permissions against a train's direction, which an unrelated change of the client had caused.
+
+| Case, ms | Limit | Typical request | Slowest 1% | Longest request; report | Longest wait in half of the areas; 90%; the last |
+|---|---|---|---|---|---|
+| No fault | 40 | 59 | 85 | 157; 167 | 135; 159; 167 |
+| Every area loses a site | 50 | 73 | 187 | 574; 574 | 160; 307; 574 |
+| 2 liars in every area, and synchronized devices | 113 | 146 | 291 | 508; 507 | 302; 402; 508 |
+
+| Phase, ms | Limit | No fault | Site lost | Liars |
+|---|---|---|---|---|
+| Listing to echo | 10 | 11, 27; 11, 13, 20 | 24, 63; 24, 29, 46 | 17, 33; 17, 23, 30 |
+| To the first vote | 10 | 10, 19; 10, 11, 11 | 11, 44; 11, 15, 23 | 11, 27; 11, 14, 16 |
+| To its sync | 0.5 | 1.5, 15; 1.5, 2.6, 7.6 | 1.4, 19; 1.5, 2.5, 16 | 1.3, 12; 1.2, 2.0, 6.3 |
+| To the batch | 10 | 11, 25; 11, 11, 12 | 12, 56; 12, 17, 34 | 72, 175; 74, 131, 141 |
+| To the answers | 0.2 | 0.8, 6.5; 0.8, 1.3, 2.0 | 0.8, 8.6; 0.7, 1.4, 6.3 | 0.6, 8.2; 0.6, 0.9, 1.8 |
+| All of these | 31 | 35, 67; 35, 38, 47 | 51, 156; 50, 63, 109 | 104, 224; 106, 174, 188 |
+
+| A replica's machine: median, 90%, most | No fault | Site lost | Liars |
+|---|---|---|---|
+| The replica, % of a core | 27, 34, 46 | 24, 33, 38 | 32, 38, 46 |
+| - ordering | 14, 19, 23 | 13, 18, 21 | 23, 26, 34 |
+| The whole machine, with the tunnel | 82, 97, 127 | 76, 92, 112 | 83, 96, 118 |
+| Withheld by the host | 3.7, 35, 113 | 4.2, 44, 108 | 5.1, 45, 113 |
+| Idle | 109, 134, 144 | 109, 140, 153 | 101, 137, 154 |
+| UDP sends a second (median) | 1,135 | 934 | 2,498 |
+
+The machines now mostly wait for the network. The last area, 8, had the machine whose host withheld the most. A replica of the smallest area took 0.17 to 0.27 cores.
