@@ -86,7 +86,7 @@ A start on thin links was saturated by repairs, since all 6 peers sent the same 
 | Unverified statements | Each sender | Per tick 24 votes and 2 echoes; 256 and 35 during a step | 1 s |
 | Verified statements | Only with correct signers in a quorum | Per signer 14 echoes, and 14 votes per ballot | Pruned |
 | Failed verifications | Each sender | One batch of 32 and its statements singly, per 100 ms | 100 ms |
-| Steps of ticks | Each sender | Its eighth of a core, at 12 µs or more per message. Messages of 35 distinct echoes cost about 2.5 times their charge, by calculation. | At once |
+| Steps of ticks | Each sender | Its eighth of a core, at 12 µs or more per message. Messages of 35 distinct echoes [took half of their charge](tick-cost.md#what-failed). | At once |
 | A correct peer's set budget | Nobody: a replica requests one digest per owner before a notarization | | |
 | Set size, admission, shedding | Ranked | See `set_sizes.rs` and `lister.rs` | 128 ticks; one heartbeat |
 | Ticks to a key's activation or an upgrade | Liars slow them as any tick. They could shorten them to 3 s by abstaining. | 2,048 ticks of at least 2 ms, less 128 | |

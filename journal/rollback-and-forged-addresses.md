@@ -18,9 +18,9 @@ hardware counter, which the product does not assume.
 
 ## Hosts without a key
 
-`packets_with_the_forged_address_of_a_peer_do_not_delay_that_peer` sends 28 MB/s with a peer's address and port, and that peer's votes are late. It is an expected failure.
+`forged_packets_of_a_host_that_reads_the_link_do_not_delay_the_peer` sends 28 MB/s with a peer's address, port and connection identifier, and that peer's votes are late. It is an expected failure.
 
-Only decrypting a packet shows its sender, and the budget exists to limit that work. Not charging failed packets would let one liar take the ordering thread from all peers. A kernel filter on the QUIC connection identifier would stop
-a host that cannot read the traffic, and was not built. No program can stop a host that fills the link itself, and the same holds for new device connections.
+Only decrypting a packet shows its sender, and the budget exists to limit that work. Not charging failed packets would let one liar take the ordering thread from all peers. A [kernel filter](bugs/bug-forged-addresses-spend-a-peers-budget.md) on that identifier now stops
+a host that cannot read the traffic. No program can stop a host that fills the link itself, and the same holds for new device connections.
 
 Device and observer traffic is authenticated but not encrypted, and the control room has no authentication. Neither can change an answer. Both would be new features.

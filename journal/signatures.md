@@ -45,6 +45,8 @@ commonware saves about 110 µs per tick, only with IFMA, and the cost does not g
 implementation of the rules on which replicas must agree. Without it, `vumara-client` builds from 88 packages instead of 170
 (`cargo tree -e normal`).
 
+A recurring key now also gets a [table of its multiples](tick-cost.md#changes), which only ever accepts what ed25519-zebra would.
+
 ## Not done
 
 - Executing on 5 authenticated finalize votes before verifying their signatures. It saves one verification
