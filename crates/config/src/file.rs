@@ -67,12 +67,9 @@ pub enum Visibility {
 pub(crate) fn read_text(path: &Path, visibility: Visibility) -> Result<String, ConfigError> {
     let describe_error = |error| ConfigError::new(path, error);
     let bytes = fs::read(path).map_err(describe_error)?;
-    let mode = fs::metadata(path)
-        .map_err(describe_error)?
-        .permissions()
-        .mode()
-        & 0o777;
-    if visibility == Visibility::Secret && mode & 0o006 != 0 {
+    let metadata = fs::metadata(path).map_err(describe_error)?;
+    if visibility == Visibility::Secret && is_exposed(&metadata) {
+        let mode = metadata.permissions().mode() & 0o777;
         return Err(ConfigError::new(
             path,
             format!("mode={mode:04o} exposes a secret to all users; run chmod 600"),
@@ -92,6 +89,11 @@ pub(crate) fn read_text(path: &Path, visibility: Visibility) -> Result<String, C
         return Err(ConfigError::new(path, "the file is empty"));
     }
     Ok(text.into_owned())
+}
+
+/// Returns whether all users can read or write the file.
+pub(crate) fn is_exposed(metadata: &fs::Metadata) -> bool {
+    metadata.permissions().mode() & 0o006 != 0
 }
 
 /// Describes a parse error in a secret file. A parser quotes a value of the wrong type and the name

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use vumara_protocol::{ClusterId, DeviceKeys, KeyTable, MasterSecret, SigningKey};
 
 use crate::file::{create_redacted_error, read_text};
+use crate::key_table::stream_replica_keys;
 use crate::{ConfigError, FormatVersion, Visibility, read_toml};
 
 /// One replica's secrets (`replica.key`).
@@ -30,7 +31,7 @@ pub struct ReplicaKeys {
 impl ReplicaKeys {
     /// Reads a replica's key file.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        read_toml(path, Visibility::Secret)
+        stream_replica_keys(path).map_or_else(|| read_toml(path, Visibility::Secret), Ok)
     }
 
     /// Expands `signing_seed`.

@@ -7,6 +7,7 @@ mod controllers;
 mod directory;
 mod file;
 mod issued_generations;
+mod key_table;
 mod keys;
 mod network;
 mod observer;

@@ -134,8 +134,8 @@ fn start_threads(
     watcher: &EpochWatcher,
     hooks: Hooks,
 ) -> Result<Upgrader> {
-    let keys = &ReplicaKeys::load(&config.key_file)?;
-    let cluster = &load_cluster(config, keys, shutdown)?;
+    let keys = ReplicaKeys::load(&config.key_file)?;
+    let cluster = &load_cluster(config, &keys, shutdown)?;
     cluster.check_diversity()?;
     let replica = config.replica_index;
     let entry = cluster.get_replica(replica);
@@ -273,7 +273,7 @@ fn start_threads(
         poll_interval: Duration::from_micros(config.devices.poll_interval_us),
         metrics: Arc::clone(&metrics),
     };
-    let key_table = Arc::new(keys.key_table.clone());
+    let key_table = Arc::new(keys.key_table);
     let mut mailboxes = Vec::new();
     for index in 0..device_thread_count {
         let endpoint = DeviceEndpoint::new(identity.clone(), keys.master_secret, index)

@@ -180,6 +180,15 @@ impl KeyTable {
         Self(ranges.into_iter().map(create_section).collect())
     }
 
+    /// Gives each section its wrapped keys from `contents`, unless their counts differ.
+    pub fn fill_sections(mut self, contents: Vec<Vec<u8>>) -> Option<Self> {
+        let is_matching = self.0.len() == contents.len();
+        for (section, wrapped_keys) in self.0.iter_mut().zip(contents) {
+            section.wrapped_keys = wrapped_keys;
+        }
+        is_matching.then_some(self)
+    }
+
     /// Returns whether this is the table of an initial secret.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
