@@ -156,6 +156,9 @@ impl Lister {
         interval: Micros,
         peers: &Peers,
     ) -> PackedInputs {
+        if self.listed_tick == 0 {
+            self.pool.sort_arrivals(now);
+        }
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.listed_at, now));
         (self.listed_tick, self.tick_interval) = (tick, interval);
         self.pool.set_tick_interval(interval);
@@ -250,6 +253,7 @@ impl Lister {
             self.included_tick = tick;
         }
         if let Some(set) = own_set.filter(|set| !applied.counted_owners.contains(set.owner)) {
+            self.set_sizes.record_exclusion(set);
             self.requeue_set(set);
         }
         (self.pool).requeue_inputs(applied.displaced_inputs.into_iter(), false);

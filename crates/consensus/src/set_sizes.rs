@@ -2,6 +2,9 @@
 //!
 //! A padded set costs every replica disk and processor time, so it is echoed as absent. All replicas
 //! measure the same applied ticks, and an owner lists only half of what the others accept.
+//!
+//! Sets would take several latencies to grow to the backlog of an outage, so its owners list more at
+//! once. The sets of the echoed tick count too, so 3 such owners make the others accept that.
 
 use crate::message::InputSet;
 use crate::ranking::find_third_highest;
@@ -12,7 +15,10 @@ const GROWTH_FACTOR: u64 = 2;
 const PADDING_FACTOR: u64 = 2 * GROWTH_FACTOR;
 /// Any set may be this much larger, so that a burst needs no ramp.
 const SLACK_INPUT_COUNT: u64 = 1_024;
-const SLACK_BYTES: u64 = MAX_COMMAND_BYTES as u64 + 12 * SLACK_INPUT_COUNT;
+const BYTES_PER_INPUT: u64 = 12;
+const SLACK_BYTES: u64 = MAX_COMMAND_BYTES as u64 + BYTES_PER_INPUT * SLACK_INPUT_COUNT;
+/// After an outage, a set may list one input per this many devices.
+const BACKLOG_DIVISOR: u32 = 32;
 /// A peak decays over about this many ticks, which is far more than are in flight.
 const DECAY_TICK_COUNT: u64 = 128;
 
@@ -21,6 +27,8 @@ const DECAY_TICK_COUNT: u64 = 128;
 pub(crate) struct SetSizes {
     input_count: u64,
     byte_count: u64,
+    /// The inputs that this replica may list after an outage. It decays like the peaks.
+    backlog_count: u64,
 }
 
 fn measure_set(set: &InputSet) -> [u64; 2] {
@@ -28,8 +36,20 @@ fn measure_set(set: &InputSet) -> [u64; 2] {
 }
 
 impl SetSizes {
+    pub(crate) fn record_outage(&mut self, device_count: u32) {
+        self.backlog_count = (device_count / BACKLOG_DIVISOR).into();
+    }
+
+    /// Records that this replica's `set` is excluded. It may be the only one with a backlog.
+    pub(crate) fn record_exclusion(&mut self, set: &InputSet) {
+        if self.is_padded(set) {
+            self.backlog_count = 0;
+        }
+    }
+
     /// Records the sets of one tick.
     pub(crate) fn record_sets<'a>(&mut self, sets: impl Iterator<Item = &'a InputSet> + Clone) {
+        self.backlog_count -= self.backlog_count.div_ceil(DECAY_TICK_COUNT);
         for (index, peak) in [&mut self.input_count, &mut self.byte_count]
             .into_iter()
             .enumerate()
@@ -42,12 +62,13 @@ impl SetSizes {
 
     /// The most inputs that this replica lists in one set.
     pub(crate) fn get_max_input_count(self) -> usize {
-        (GROWTH_FACTOR * self.input_count + SLACK_INPUT_COUNT) as usize
+        (GROWTH_FACTOR * self.input_count + SLACK_INPUT_COUNT).max(self.backlog_count) as usize
     }
 
     /// The most bytes of inputs in one set of this replica.
     pub(crate) fn get_max_byte_count(self) -> usize {
-        (GROWTH_FACTOR * self.byte_count + SLACK_BYTES) as usize
+        let backlog_bytes = BYTES_PER_INPUT * self.backlog_count;
+        (GROWTH_FACTOR * self.byte_count + SLACK_BYTES).max(backlog_bytes) as usize
     }
 
     pub(crate) fn is_padded(self, set: &InputSet) -> bool {
@@ -62,12 +83,23 @@ mod tests {
     use super::*;
     use crate::test_support::{create_report, create_set};
 
+    fn create(input_count: usize) -> InputSet {
+        let reports = (0..input_count as u32).map(|device| create_report(device, 1));
+        create_set(0, &Vec::from_iter(reports))
+    }
+
+    #[test]
+    fn backlog_of_an_outage_needs_no_ramp_unless_the_peers_refuse_it() {
+        let mut sizes = SetSizes::default();
+        sizes.record_outage(640_000);
+        sizes.record_exclusion(&create(1_024));
+        assert_eq!(sizes.get_max_input_count(), 20_000);
+        sizes.record_exclusion(&create(20_000));
+        assert_eq!(sizes.get_max_input_count(), 1_024);
+    }
+
     #[test]
     fn two_owners_can_neither_raise_the_limit_nor_make_a_correct_set_look_padded() {
-        let create = |input_count: usize| {
-            let reports = (0..input_count as u32).map(|device| create_report(device, 1));
-            create_set(0, &Vec::from_iter(reports))
-        };
         let mut sizes = SetSizes::default();
         let sets = [9_000, 9_000, 500, 500, 500].map(create);
         sizes.record_sets(sets.iter());

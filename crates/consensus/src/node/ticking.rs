@@ -20,6 +20,8 @@ use vumara_protocol::{
 pub(super) const MAX_UNCERTIFIED_TICKS: u64 = 16 * WINDOW_TICKS;
 /// A set takes a heartbeat along if the last one is at least this old.
 const MIN_SHARED_HEARTBEAT_INTERVAL: Micros = HEARTBEAT_INTERVAL * 3 / 4;
+/// Two liars cannot hold up a tick for this long on a timely network.
+const MIN_OUTAGE_DURATION: Micros = crate::SECOND / 2;
 
 impl Node {
     /// Performs the effects whose records have become durable.
@@ -205,6 +207,9 @@ impl Node {
         (self.pace).accelerate_through(self.upgrades.get_last_tick().unwrap_or(0));
         let waiting_time = self.get_waiting_time(now);
         self.lister.saturation.record_waiting_time(waiting_time);
+        if waiting_time >= MIN_OUTAGE_DURATION {
+            (self.lister.set_sizes).record_outage(self.identity.cluster.roster.device_count());
+        }
         self.pace.load_interval = self.lister.saturation.compute_load_interval();
         self.clock.paced_interval = (self.pace.choose_interval(now, applied_tick))
             .max(self.lister.saturation.compute_min_interval());
@@ -396,6 +401,7 @@ impl Node {
                 .max(peers_tick)
                 .saturating_add(2 * WINDOW_TICKS);
             if (self.participation).advance_startup(applied_tick, plausible_tick, is_needed) {
+                (self.lister.set_sizes).record_outage(self.identity.cluster.roster.device_count());
                 let reserved_tick = self.participation.get_reserved_tick();
                 let own = &mut self.peers[self.identity.replica];
                 (own.abstained_tick, own.max_skipped_tick) = (reserved_tick, reserved_tick);

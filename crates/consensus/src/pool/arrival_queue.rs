@@ -5,6 +5,7 @@
 
 use crate::Micros;
 use std::collections::VecDeque;
+use std::ops::Range;
 
 #[derive(Debug, Default)]
 pub(super) struct ArrivalQueue {
@@ -39,6 +40,20 @@ impl ArrivalQueue {
         if self.undated_count > 0 {
             (self.runs).push_back((now, std::mem::take(&mut self.undated_count)));
         }
+    }
+
+    /// Orders the queue by slot, and dates it evenly over `times`.
+    pub(super) fn sort_slots(&mut self, times: Range<Micros>) {
+        const RUN_COUNT: usize = 256;
+        self.slots.make_contiguous().sort_unstable();
+        let slot_count = self.slots.len();
+        let get_start = |run: usize| slot_count * run / RUN_COUNT;
+        let runs = (0..RUN_COUNT).map(|run| {
+            let offset = (times.end - times.start) * run as Micros / RUN_COUNT as Micros;
+            (times.start + offset, get_start(run + 1) - get_start(run))
+        });
+        self.runs = runs.filter(|run| run.1 > 0).collect();
+        self.undated_count = 0;
     }
 
     /// Returns when the slot at `index` arrived, if that many are queued.

@@ -5,7 +5,7 @@ use super::share::MAX_TURN;
 use super::{PRIORITY_QUEUES, Pool, Queue, get_slot};
 use crate::listing_window::{REQUEST_WEIGHT, SetBudget};
 use crate::timing::{PERIOD_TICKS, SHED_DURATION, TICKS_IN_FLIGHT};
-use crate::{MAX_SET_INPUTS, Micros};
+use crate::{MAX_SET_INPUTS, MILLISECOND, Micros};
 use vumara_protocol::prefetch::PREFETCH_DISTANCE;
 use vumara_protocol::{InputHeader, InputKind, InputRef, PackedInputs};
 
@@ -13,6 +13,8 @@ use vumara_protocol::{InputHeader, InputKind, InputRef, PackedInputs};
 const REGULAR_SHARE_DIVISOR: usize = 4;
 /// Payloads leave this fraction of the bytes of a set to the headers.
 const HEADER_SHARE_DIVISOR: usize = 4;
+/// About the time between the first connection to a restarted replica and its first set.
+const RECONNECTION_DURATION: Micros = 200 * MILLISECOND;
 
 impl Pool {
     /// Records that the inputs since the last call arrived at `now`. So do the shed ones that no
@@ -24,6 +26,12 @@ impl Pool {
             }
         }
         self.arrivals.record_time(now);
+    }
+
+    /// Gives the inputs that await their turn the same order and times as on the other replicas. After
+    /// a restart, each replica gets them in the order in which its connections opened.
+    pub(crate) fn sort_arrivals(&mut self, now: Micros) {
+        (self.arrivals).sort_slots(now.saturating_sub(RECONNECTION_DURATION)..now);
     }
 
     /// Lets the `report_count` oldest shed reports arrive again.

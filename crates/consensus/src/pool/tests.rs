@@ -623,3 +623,21 @@ fn sets_of_requests_double_until_the_backlog_is_gone() {
     }
     assert_eq!(pool.count_waiting(), 0);
 }
+
+#[test]
+fn sorted_backlog_is_listed_alike_whichever_connection_opened_first() {
+    let list_backlog = |first_device: u32, connected_at| {
+        let reports = (0..4_000).map(|index| create_report((first_device + index) % 4_000, 1));
+        let mut pool = create_pool(&Vec::from_iter(reports));
+        pool.record_arrival_time(connected_at);
+        pool.sort_arrivals(crate::SECOND);
+        let admission_end = pool.find_admission_end(500).unwrap();
+        (
+            admission_end,
+            take_inputs_before(&mut pool, 1, admission_end),
+        )
+    };
+    let expected = list_backlog(0, 0);
+    assert_eq!(expected.1.len(), 500);
+    assert_eq!(list_backlog(2_500, 900_000), expected);
+}
