@@ -16,7 +16,8 @@
 //!
 //! The first kind is in every heartbeat, so only a replica that is about 100 ticks behind waits,
 //! for a round trip per 32 ticks. A starting replica makes it once 4 peers have shown its
-//! statements, and makes none while it lacks its vote history.
+//! statements, and makes none while it lacks its vote history. It needs neither for the ticks that its
+//! log shows as applied, so it applies those while its links open.
 
 use crate::Micros;
 use crate::live_votes::{LiveVotes, VoteId};

@@ -19,7 +19,7 @@ const MAX_VOTES_PER_REPLICA: usize = 4;
 /// A heartbeat repeats this many votes, so that 5 replicas in adjacent periods have one in common.
 pub(crate) const REPEATED_VOTE_COUNT: usize = 2;
 
-/// Returns whether the batch of `tick` gets a certificate that serves only observers.
+/// Returns whether the batch of `tick` gets a certificate within its period.
 pub(crate) fn is_interim_tick(tick: u64) -> bool {
     tick >= FIRST_TICK && tick.is_multiple_of(FINALITY_TICKS) && !is_period_end(tick)
 }

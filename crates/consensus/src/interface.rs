@@ -68,6 +68,8 @@ pub enum LogRecord {
     Set(Arc<InputSet>),
     /// A final batch.
     Batch(Arc<Batch>),
+    /// This replica has applied the ticks of one period up to this one, and logged their decisions.
+    AppliedTick(u64),
 }
 
 impl LogRecord {

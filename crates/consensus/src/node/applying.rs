@@ -145,7 +145,10 @@ impl Node {
                 self.pace.record_input(now);
             }
             let formed = (batch.id(), &applied.headers[..]);
-            self.pipeline.add_batch(batch, &mut self.outbox);
+            // Only a batch makes an older program refuse the log, which could not decode the record.
+            if self.pipeline.add_batch(batch, &mut self.outbox) {
+                (self.outbox).append_record(number, LogRecord::AppliedTick(number));
+            }
             self.commit_batches(Some(formed));
         }
         if self.ledger.get_tip().is_none() {
@@ -201,6 +204,10 @@ impl Node {
             self.lister.window.discard_through(target.tick);
             if target.tick > applied_tick + WINDOW_TICKS {
                 self.lister.pool.drop_waiting();
+                // After a pause, the sockets still hold the inputs of the skipped ticks.
+                if self.participation.get_nonce().is_some() {
+                    self.pipeline.unpooled_tick = target.tick;
+                }
             }
             self.outbox.wake_at(now);
         }
@@ -266,7 +273,8 @@ impl Node {
         let relayed_tick = self
             .get_peers_executed_tick(now, AGREEMENT_QUORUM - 1)
             .min(applied_tick);
-        let completed_tick = match self.pipeline.execution.is_running() {
+        // A restore or a replay says nothing about the capacity, and ordering continues meanwhile.
+        let completed_tick = match self.pipeline.is_replying {
             true => self.get_executed_tick().max(relayed_tick),
             false => applied_tick,
         };
@@ -367,7 +375,7 @@ impl Node {
     /// Records a verified finalization.
     pub(super) fn add_certificate(&mut self, certificate: Certificate) {
         if let Statement::Finalize(batch) = certificate.statement {
-            if batch.tick <= self.get_max_logged_tick() {
+            if batch.tick <= self.get_max_logged_tick() && !is_interim_tick(batch.tick) {
                 self.outbox
                     .append_record(batch.tick, LogRecord::Certificate(certificate.clone()));
             }

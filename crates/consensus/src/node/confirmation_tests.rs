@@ -4,10 +4,10 @@ use crate::confirmation::TickReport;
 use crate::live_votes::compute_vote_id;
 use crate::message::Message;
 use crate::test_support::{create_identities, deliver_reports, poll_challenge, start_node};
-use crate::timing::{FIRST_TICK, HEARTBEAT_INTERVAL, VOTE_LIFETIME, WINDOW_TICKS};
+use crate::timing::{FIRST_TICK, HEARTBEAT_INTERVAL, PERIOD_TICKS, VOTE_LIFETIME, WINDOW_TICKS};
 use crate::{Action, HorizonRecord, LogRecord, Micros, Node};
 use std::sync::Arc;
-use vumara_protocol::{Claim, Digest, REPLICA_COUNT, ReplicaMask, TickStatement};
+use vumara_protocol::{BatchId, Claim, Digest, REPLICA_COUNT, ReplicaMask, TickStatement};
 
 const LATER: Micros = 60 * VOTE_LIFETIME;
 
@@ -156,4 +156,34 @@ fn logged_decision_a_window_below_the_horizon_is_applied_and_confirmed_to_a_peer
     assert_eq!(report.decisions, create_decision_report(None).decisions);
     // No peer has shown whether its disk is old.
     assert_eq!(report.max_signed_tick, None);
+}
+
+#[test]
+fn start_applies_the_ticks_that_the_log_shows_as_applied_without_any_peer() {
+    let count_applied_ticks = |logged_offsets: &[u64]| {
+        let base = BatchId {
+            height: 1,
+            tick: FIRST_TICK + PERIOD_TICKS,
+            ..BatchId::default()
+        };
+        let (identities, claim) = (create_identities(), sign_vote(1, true).claim.clone());
+        let decide_tick = |offset| {
+            let sign = |signer| TickStatement::sign(signer, base.tick + offset, claim.clone());
+            LogRecord::Statements(identities[1..=5].iter().map(sign).map(Arc::new).collect())
+        };
+        let mut records = Vec::from_iter((1..=PERIOD_TICKS + 9).map(decide_tick));
+        records.extend((logged_offsets.iter()).map(|it| LogRecord::AppliedTick(base.tick + it)));
+        records.push(LogRecord::Horizon(HorizonRecord {
+            base,
+            ..HorizonRecord::default()
+        }));
+        let mut node = start_node(records);
+        (0..100).for_each(|_| drop(node.poll(0)));
+        node.get_status(0).tick - base.tick
+    };
+    assert_eq!(count_applied_ticks(&[]), 0);
+    assert_eq!(count_applied_ticks(&[2, 5]), 5);
+    assert_eq!(count_applied_ticks(&[64, 67]), 67);
+    // The earlier process skipped the rest of the first period, whose decisions are unconfirmed.
+    assert_eq!(count_applied_ticks(&[5, 67]), 5);
 }

@@ -46,10 +46,11 @@ use crate::repair_window::RepairWindow;
 use crate::sync_meter::SyncMeter;
 use crate::tick_clock::TickClock;
 use crate::tick_table::TickTable;
-use crate::timing::{FIRST_TICK, WINDOW_TICKS};
+use crate::timing::{FIRST_TICK, PERIOD_TICKS, TICKS_IN_FLIGHT, WINDOW_TICKS};
 use crate::{
     Action, ExecutionEvent, HorizonRecord, Limits, LogRecord, Micros, Settings, StartState,
 };
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use upgrading::Upgrades;
 use vumara_protocol::{
@@ -241,8 +242,10 @@ impl Node {
                 self.pipeline.checkpoints.stable_votes.clone_from(votes);
             }
         }
+        let mut applied_ticks = BTreeSet::new();
         for record in records.into_iter().rev() {
             match record {
+                LogRecord::AppliedTick(tick) => drop(applied_ticks.insert(tick)),
                 LogRecord::Batch(batch) => drop(chain.add_batch(batch)),
                 LogRecord::Certificate(certificate) => {
                     let tick = certificate.statement.tick();
@@ -265,12 +268,20 @@ impl Node {
             }
         }
         chain.mark_final(base);
+        // Devices resend the inputs of the last ticks, whose answers were lost.
+        self.pipeline.unpooled_tick = chain.get_highest().tick.saturating_sub(TICKS_IN_FLIGHT);
         // The base is logged only with the next horizon, and a held certificate is not taken again.
         self.raise_base(certified);
         // A horizon is logged after the decisions of the ticks that are a window below it.
         let applied_tick = (self.participation.get_durable_horizon()).saturating_sub(WINDOW_TICKS);
-        let logged_ticks = (self.ledger.get_applied_tick() + 1..=applied_tick)
-            .take_while(|number| self.ticks.is_decided(*number));
+        // Before the first batch, a replica can skip a part of a period.
+        let is_applied = |number: u64| {
+            let mut later_ticks =
+                applied_ticks.range(number..=number.next_multiple_of(PERIOD_TICKS));
+            number <= applied_tick || (base.tick >= FIRST_TICK && later_ticks.next().is_some())
+        };
+        let logged_ticks = (self.ledger.get_applied_tick() + 1..)
+            .take_while(|number| is_applied(*number) && self.ticks.is_decided(*number));
         self.confirmations.logged_tick = logged_ticks.last().unwrap_or(0);
     }
 

@@ -13,11 +13,13 @@ use vumara_protocol::{Batch, Checkpoint, MATCH_QUORUM, REPLICA_COUNT, ReplicaId}
 const PEER_COUNT: usize = REPLICA_COUNT - 1;
 
 impl BatchPipeline {
-    /// Logs and holds a final batch, unless it is already here.
-    pub(crate) fn add_batch(&mut self, batch: Arc<Batch>, outbox: &mut Outbox) {
-        if self.chain.add_batch(batch.clone()) {
+    /// Logs and holds a final batch unless it is already here, and returns whether it is new.
+    pub(crate) fn add_batch(&mut self, batch: Arc<Batch>, outbox: &mut Outbox) -> bool {
+        let is_new = self.chain.add_batch(batch.clone());
+        if is_new {
             outbox.append_record(batch.id().tick, LogRecord::Batch(batch));
         }
+        is_new
     }
 
     /// Takes fetched `batches`, each the parent of the one before it, as far as they are missing.
@@ -146,8 +148,11 @@ impl BatchPipeline {
         let Some(dispatched) = self.execution.dispatched else {
             return Some(certified);
         };
-        // Restores queue behind slow batches, and each one would then be performed in turn.
-        let is_restoring = self.execution.pending_restore_count > 0 && self.transfer.is_none();
+        // Restores queue behind slow batches, and each one would then be performed in turn. The
+        // first one, from the disk, runs beside the transfer.
+        let is_restoring = self.execution.pending_restore_count > 0
+            && self.transfer.is_none()
+            && self.transfer_count > 0;
         if certified.batch.height <= dispatched.height || is_restoring {
             return None;
         }

@@ -7,8 +7,14 @@ use vumara_protocol::{BatchId, Checkpoint};
 /// A restore waits for the batches that execution was given, so they take about
 /// `SILENCE_TIMEOUT` at most, within these counts.
 const OUTSTANDING_BATCH_COUNTS: (u64, u64) = (2, 64);
-/// An estimate of fetching and restoring a snapshot.
-const RESTORED_BYTES_PER_US: u64 = 10;
+/// An estimate of fetching a snapshot. Links that carry the sets of a larger railway are faster, so
+/// it takes [`MAX_FETCH_DURATION`] at most.
+const FETCHED_BYTES_PER_US: u64 = 10;
+const MAX_FETCH_DURATION: Micros = SECOND / 2;
+/// An estimate of restoring one.
+const RESTORED_BYTES_PER_US: u64 = 100;
+/// No processor executes more. It decides before the first batches have been timed.
+const MAX_EXECUTED_INPUTS_PER_US: u64 = 4;
 /// A replica that could execute instead waits this multiple of a transfer's duration before the
 /// next one, and so fetches and restores for at most a fifth of the time.
 const TRANSFER_PAUSE_FACTOR: Micros = 4;
@@ -37,6 +43,8 @@ pub(crate) struct ExecutionTracker {
     busy_since: Micros,
     /// A moving average of the time per batch.
     batch_duration: Micros,
+    /// The same of the inputs per committed batch.
+    batch_input_count: u64,
     /// When the replica last began to fetch a state, which may take several snapshots.
     fetch_started_at: Option<Micros>,
     transfer_paused_until: Micros,
@@ -54,6 +62,12 @@ impl ExecutionTracker {
         let (min_count, max_count) = OUTSTANDING_BATCH_COUNTS;
         let limit = (SILENCE_TIMEOUT / self.batch_duration.max(1)).clamp(min_count, max_count);
         (self.is_running() && height <= self.executed.height + limit).then_some(height)
+    }
+
+    pub(crate) fn record_committed(&mut self, input_count: u32) {
+        self.batch_input_count = (self.batch_input_count * (BATCH_DURATION_WEIGHT - 1)
+            + u64::from(input_count))
+            / BATCH_DURATION_WEIGHT;
     }
 
     pub(crate) fn record_dispatched(&mut self, now: Micros, batch: BatchId) {
@@ -104,8 +118,10 @@ impl ExecutionTracker {
     pub(crate) fn is_restore_faster(&self, checkpoint: &Checkpoint) -> bool {
         let dispatched_height = self.dispatched.unwrap_or(self.executed).height;
         let batch_count = checkpoint.batch.height.saturating_sub(dispatched_height);
-        batch_count.saturating_mul(self.batch_duration)
-            > SILENCE_TIMEOUT + checkpoint.byte_count / RESTORED_BYTES_PER_US
+        let min_duration = self.batch_input_count / MAX_EXECUTED_INPUTS_PER_US;
+        let fetch_duration = (checkpoint.byte_count / FETCHED_BYTES_PER_US).min(MAX_FETCH_DURATION);
+        batch_count.saturating_mul(self.batch_duration.max(min_duration))
+            > SILENCE_TIMEOUT + fetch_duration + checkpoint.byte_count / RESTORED_BYTES_PER_US
     }
 
     pub(crate) fn raise_alarm(&mut self, height: u64, reason: String) {

@@ -2,8 +2,8 @@
 //!
 //! **Finality.** A replica signs each period's last batch once its disk holds everything before it.
 //! Five signatures prove that batch and, by the hash chain, its ancestors, to observers and
-//! returning replicas. The batch of every 16th tick gets such a certificate too, which only
-//! observers use.
+//! returning replicas. The batch of every 16th tick gets such a certificate too, for
+//! observers, and so that a returning replica fetches large batches from more peers at once.
 //!
 //! **Checkpoints.** At the first period's end in every 8 s or 4,096 ticks, after one input per device
 //! (at least 500,000), and within 512 ticks of a key proposal, a replica copies its state. Another
@@ -34,6 +34,8 @@ mod checkpoints;
 mod execution_tracker;
 mod fetcher;
 mod results;
+#[cfg(test)]
+mod return_tests;
 pub(crate) mod serving;
 pub mod transfer;
 
@@ -54,8 +56,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use transfer::SnapshotTransfer;
 use vumara_protocol::{
-    BatchId, CheckpointVote, Identity, InputHeader, InputKind, InputRef, KEY_ACTIVATION_TICKS,
-    ReplicaId, SnapshotImage,
+    BatchId, BatchVersion, CheckpointVote, Identity, InputHeader, InputKind, InputRef,
+    KEY_ACTIVATION_TICKS, ReplicaId, SnapshotImage,
 };
 
 /// The most ticks between two checkpoints. Batch time stands still while ticks include under 5 sets.
@@ -108,9 +110,11 @@ pub(crate) struct BatchPipeline {
     pending_changes: VecDeque<PendingChange>,
     /// No tick up to this one has had a batch. Those of version 1 change no key.
     pub(crate) empty_tick: u64,
+    /// The pool has no input of the batches up to this tick, so their headers are not needed.
+    pub(crate) unpooled_tick: u64,
     /// The synced snapshots that wait until this replica knows whether its key counts at their ticks.
     unsigned_images: Vec<Arc<SnapshotImage>>,
-    is_replying: bool,
+    pub(crate) is_replying: bool,
     pub(crate) unsent_results: VecDeque<(u64, u64)>,
     /// When to ask peers for their certificates and checkpoint votes again.
     proof_request_at: Micros,
@@ -148,6 +152,7 @@ impl BatchPipeline {
             has_key_command: false,
             pending_changes: VecDeque::new(),
             empty_tick: FIRST_TICK,
+            unpooled_tick: 0,
             unsigned_images: Vec::new(),
             is_replying: false,
             unsent_results: VecDeque::new(),
@@ -215,6 +220,7 @@ impl BatchPipeline {
         formed: Option<(BatchId, &'a [InputHeader])>,
     ) -> Option<(BatchId, Cow<'a, [InputHeader]>)> {
         let batch = self.chain.commit_next()?;
+        self.execution.record_committed(batch.inputs().input_count);
         if let Some((id, headers)) = formed
             && id == batch.id()
             && headers
@@ -222,6 +228,11 @@ impl BatchPipeline {
                 .all(|header| header.kind != InputKind::Command)
         {
             return Some((id, headers.into()));
+        }
+        // The ledger gives every batch with a command the owners' clocks.
+        let lacks_commands = batch.version() >= BatchVersion::V5 && batch.owner_clocks().is_none();
+        if batch.id().tick <= self.unpooled_tick && lacks_commands {
+            return Some((batch.id(), Cow::default()));
         }
         let mut headers = Vec::with_capacity(batch.inputs().input_count as usize);
         let mut may_change_keys = false;

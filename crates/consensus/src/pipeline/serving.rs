@@ -3,11 +3,15 @@
 use super::BatchPipeline;
 use crate::finality::is_interim_tick;
 use crate::message::{Request, Response};
+use crate::timing::PERIOD_TICKS;
 use std::sync::Arc;
 use vumara_protocol::{Batch, BatchId, CHUNK_BYTES, CheckpointVote};
 
 /// A response ends with the batch that exceeds this.
 const RESPONSE_BYTES: usize = 256 << 10;
+/// A period of such batches takes 2 responses, one after the other. With its interim certificates, a
+/// peer fetches its 4 parts at once.
+const LARGE_BATCH_BYTES: usize = 2 * RESPONSE_BYTES / PERIOD_TICKS as usize;
 pub(crate) const MAX_CERTIFICATES_PER_RESPONSE: usize = 24;
 const CERTIFICATE_BYTES: usize = 512;
 
@@ -15,9 +19,15 @@ impl BatchPipeline {
     pub(crate) fn serve_request(&self, request: &Request) -> Response {
         match *request {
             Request::Certificates { min_height } => {
+                let is_large = |height: u64| {
+                    let batch = self.chain.get_batch(height);
+                    batch.is_some_and(|it| it.byte_count() >= LARGE_BATCH_BYTES)
+                };
                 let mut certificates = (self.chain.get_certificates())
                     .range(min_height.saturating_add(1)..)
-                    .filter(|(_, certificate)| !is_interim_tick(certificate.statement.tick()))
+                    .filter(|(height, it)| {
+                        !is_interim_tick(it.statement.tick()) || is_large(**height)
+                    })
                     .map(|(_, certificate)| certificate.clone());
                 let highest = certificates.next_back();
                 let selected = highest.into_iter().chain(certificates);

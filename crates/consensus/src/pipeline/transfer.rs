@@ -245,10 +245,11 @@ impl SnapshotTransfer {
         let is_prompt =
             !bytes.is_empty() && requested_at.is_some_and(|time| now < time + HEDGE_DELAY);
         source.failure_count = source.failure_count.saturating_add((!is_prompt).into());
-        source.window = if is_prompt {
-            (source.window + 1).clamp(MIN_WINDOW, MAX_WINDOW)
-        } else {
-            source.window / 2
+        // A full link makes several chunks late in a row, and halving for each would leave it idle.
+        source.window = match (is_prompt, bytes.is_empty()) {
+            (true, _) => (source.window + 1).clamp(MIN_WINDOW, MAX_WINDOW),
+            (false, false) => source.window.saturating_sub(1),
+            (false, true) => source.window / 2,
         };
         if bytes.len() != end - start
             || HashDomain::SNAPSHOT_CHUNK.hash_bytes(bytes) != self.image.chunk_digests[index]
