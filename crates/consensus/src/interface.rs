@@ -146,7 +146,8 @@ impl ExecutionCommand {
     /// among them, since ordering cannot learn the current keys until it is done.
     pub fn append_to(self, queue: &mut VecDeque<Self>) {
         if matches!(self, Self::Restore(_)) {
-            queue.retain(|command| !matches!(command, Self::Execute { .. }));
+            // Answers must not begin without those batches.
+            queue.retain(|it| !matches!(it, Self::Execute { .. } | Self::SetReplying(true)));
         }
         queue.push_back(self);
     }

@@ -274,7 +274,10 @@ impl Node {
             .get_peers_executed_tick(now, AGREEMENT_QUORUM - 1)
             .min(applied_tick);
         // A restore or a replay says nothing about the capacity, and ordering continues meanwhile.
-        let completed_tick = match self.pipeline.is_replying {
+        let execution = &self.pipeline.execution;
+        let is_replayed =
+            (self.cursors.min_reply_height).is_some_and(|it| execution.executed.height >= it);
+        let completed_tick = match execution.is_running() && is_replayed {
             true => self.get_executed_tick().max(relayed_tick),
             false => applied_tick,
         };

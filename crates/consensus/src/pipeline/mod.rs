@@ -114,7 +114,7 @@ pub(crate) struct BatchPipeline {
     pub(crate) unpooled_tick: u64,
     /// The synced snapshots that wait until this replica knows whether its key counts at their ticks.
     unsigned_images: Vec<Arc<SnapshotImage>>,
-    pub(crate) is_replying: bool,
+    is_replying: bool,
     pub(crate) unsent_results: VecDeque<(u64, u64)>,
     /// When to ask peers for their certificates and checkpoint votes again.
     proof_request_at: Micros,
@@ -334,11 +334,7 @@ impl BatchPipeline {
         min_reply_height: Option<u64>,
         outbox: &mut Outbox,
     ) {
-        let should_reply = self.execution.is_running()
-            && min_reply_height.is_some_and(|height| self.execution.executed.height >= height);
-        if std::mem::replace(&mut self.is_replying, should_reply) != should_reply {
-            outbox.push_command(ExecutionCommand::SetReplying(should_reply));
-        }
+        self.update_replying(min_reply_height, outbox);
         let committed_height = self.chain.get_committed().height;
         while let Some(height) = self
             .execution
@@ -353,6 +349,7 @@ impl BatchPipeline {
                 batch,
                 is_checkpoint,
             });
+            self.update_replying(min_reply_height, outbox);
         }
         if self
             .execution
@@ -360,6 +357,17 @@ impl BatchPipeline {
             .is_some_and(|batch| batch.height < committed_height)
         {
             outbox.wake_at(now + HEARTBEAT_INTERVAL / 4);
+        }
+    }
+
+    /// Commands run in order, so answers begin directly after the batch at `min_reply_height`, however
+    /// many later ones are queued.
+    fn update_replying(&mut self, min_reply_height: Option<u64>, outbox: &mut Outbox) {
+        let height = self.execution.dispatched.map(|batch| batch.height);
+        let should_reply =
+            self.execution.is_running() && min_reply_height.is_some_and(|it| height >= Some(it));
+        if std::mem::replace(&mut self.is_replying, should_reply) != should_reply {
+            outbox.push_command(ExecutionCommand::SetReplying(should_reply));
         }
     }
 

@@ -114,3 +114,25 @@ fn late_chunks_reduce_the_requests_to_a_peer_one_by_one() {
     });
     assert_eq!(request_counts, [2, 3, 6, 12, 16, 13]);
 }
+
+#[test]
+fn answers_begin_directly_after_the_batch_that_was_the_newest_at_admission() {
+    let (mut pipeline, mut outbox) = start_pipeline(1, OwnerStatements::default());
+    commit_batches(&mut pipeline);
+    let restored = ExecutionEvent::Restored(BatchId::default());
+    pipeline.handle_execution_event(0, restored, &mut outbox);
+    pipeline.dispatch_batches(0, Some(40), &mut outbox);
+    let mut queue = VecDeque::new();
+    for action in outbox.take_actions() {
+        if let Action::Execution(command) = action {
+            command.append_to(&mut queue);
+        }
+    }
+    let find_start = |queue: &VecDeque<_>| {
+        (queue.iter()).position(|it| matches!(it, ExecutionCommand::SetReplying(true)))
+    };
+    assert_eq!((find_start(&queue), queue.len()), (Some(41), 66));
+    let restore = queue.pop_front().unwrap();
+    restore.append_to(&mut queue);
+    assert_eq!(find_start(&queue), None);
+}
