@@ -48,7 +48,12 @@ impl Controllers {
 
     /// Returns the block of `identifier`, if that is a controller.
     pub fn find_block(&self, identifier: DispatcherId) -> Option<BlockId> {
-        find_value(&self.by_identifier, identifier)
+        // The identifiers are consecutive, unless a change has added a dispatcher between them.
+        let index = identifier.0.checked_sub(self.by_identifier.first()?.0.0)?;
+        match self.by_identifier.get(index as usize) {
+            Some(&(found, block)) if found == identifier => Some(block),
+            _ => find_value(&self.by_identifier, identifier),
+        }
     }
 
     /// Returns the controller of `block`, if it has one.

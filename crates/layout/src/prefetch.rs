@@ -31,6 +31,18 @@ impl Layout {
         prefetch_value(&self.link_ends[block.index().saturating_sub(1)..=block.index()]);
     }
 
+    /// Prefetches whether `block` has switches.
+    #[inline]
+    pub fn prefetch_switch_index(&self, block: BlockId) {
+        self.switches.prefetch_position(block.index());
+    }
+
+    /// Prefetches where the switches of `block` are stored. It follows [`Self::prefetch_switch_index`].
+    #[inline]
+    pub fn prefetch_switch_list(&self, block: BlockId) {
+        self.switches.prefetch_length(block.index());
+    }
+
     /// Prefetches the line speed of `segment`, if it has one.
     #[inline]
     pub fn prefetch_line_speed(&self, segment: SegmentId) {

@@ -30,6 +30,22 @@ impl<Item> SparseLists<Item> {
         }
     }
 
+    #[inline]
+    pub(crate) fn prefetch_position(&self, index: usize) {
+        self.positions
+            .get(index)
+            .into_iter()
+            .for_each(crate::prefetch_value);
+    }
+
+    /// Follows [`Self::prefetch_position`].
+    #[inline]
+    pub(crate) fn prefetch_length(&self, index: usize) {
+        if let Some(&position @ 1..) = self.positions.get(index) {
+            crate::prefetch_value(&self.lists[position as usize - 1]);
+        }
+    }
+
     /// Stores `list` unless it is empty.
     pub(crate) fn insert_list(&mut self, index: usize, list: Vec<Item>) {
         if !list.is_empty() {

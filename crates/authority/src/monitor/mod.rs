@@ -6,6 +6,7 @@ mod commands;
 mod fences;
 mod passages;
 mod requests;
+mod switch_table;
 mod switches;
 #[cfg(test)]
 mod tests;
@@ -66,7 +67,7 @@ pub struct SafetyMonitor {
     passages: PassageTable,
     restorable_blocks: BTreeSet<BlockId>,
     withholdings: BTreeMap<BlockId, Withholding>,
-    switch_blocks: BTreeMap<BlockId, switches::SwitchBlock>,
+    switch_blocks: switch_table::SwitchTable,
     fence_duration_ms: u64,
     fence_ends_ms: BTreeMap<BlockId, Option<u64>>,
 }
@@ -106,7 +107,7 @@ impl SafetyMonitor {
                 .iter()
                 .map(|&it| (it.block, it))
                 .collect(),
-            switch_blocks: BTreeMap::new(),
+            switch_blocks: Default::default(),
             fence_duration_ms: snapshot.fence_duration_ms,
             fence_ends_ms: (snapshot.fences.iter())
                 .map(|it| (it.block, it.ends_at_ms))

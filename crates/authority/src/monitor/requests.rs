@@ -24,7 +24,20 @@ impl SafetyMonitor {
                 .prefetch_blocks(request.get_path(), |block| {
                     self.prefetch_block(block);
                     prefetch_value(&self.release_times_ms[block.index()]);
+                    if self.configuration.controls_switches {
+                        self.prefetch_switch_numbers(block);
+                    }
                 }),
+            _ if self.configuration.controls_switches => {
+                let layout = &self.configuration.layout;
+                for &segment in request
+                    .get_path()
+                    .iter()
+                    .take_while(|&&it| layout.contains_segment(it))
+                {
+                    self.prefetch_switch_entry(layout.segment_block(segment));
+                }
+            }
             _ => {}
         }
     }

@@ -6,6 +6,7 @@ use super::{SafetyMonitor, Violation};
 use crate::{
     BlockId, Detection, SegmentId, Serial, Snapshot, SwitchCommand, SwitchDetection,
     SwitchObservation, SwitchPosition, SwitchReply, SwitchReport, SwitchReportHeader, TrainId,
+    prefetch_value,
 };
 
 #[derive(Clone, Default)]
@@ -26,6 +27,50 @@ impl SwitchBlock {
 }
 
 impl SafetyMonitor {
+    /// Like [`Self::prefetch_request`], for a report of the controller of `block`, which must exist.
+    #[inline]
+    pub fn prefetch_switch_report(&self, level: usize, block: BlockId) {
+        let layout = &self.configuration.layout;
+        match level {
+            0 => {
+                self.prefetch_block(block);
+                self.prefetch_switch_numbers(block);
+            }
+            1 => {
+                self.prefetch_switch_entry(block);
+                self.find_holder(block)
+                    .inspect(|&train| self.prefetch_train(train));
+            }
+            2 => {
+                prefetch_value(layout.block_switches(block));
+                let entry = self.switch_blocks.get_entry(block);
+                (entry.and_then(|it| it.observation.as_ref()))
+                    .inspect(|it| prefetch_value(it.detections.as_slice()));
+                self.find_holder(block)
+                    .inspect(|&train| prefetch_value(self.get_path(train)));
+            }
+            _ => {
+                let path = self.find_holder(block).map(|train| self.get_path(train));
+                path.inspect(|path| self.configuration.prefetch_layout(path));
+            }
+        }
+    }
+
+    #[inline]
+    pub(super) fn prefetch_switch_numbers(&self, block: BlockId) {
+        self.switch_blocks.prefetch_number(block);
+        self.configuration.layout.prefetch_switch_index(block);
+    }
+
+    /// Follows [`Self::prefetch_switch_numbers`].
+    #[inline]
+    pub(super) fn prefetch_switch_entry(&self, block: BlockId) {
+        if let Some(entry) = self.switch_blocks.get_entry(block) {
+            prefetch_value(entry);
+            self.configuration.layout.prefetch_switch_list(block);
+        }
+    }
+
     /// Checks the reply to a report of the controller of `header.block`, which must be in range.
     pub fn check_switch_report(
         &mut self,
@@ -43,11 +88,14 @@ impl SafetyMonitor {
                     if usize::from(index) >= switch.positions.len())
             });
         let latest_ms = time_ms.saturating_add(self.configuration.parameters.report_max_lead_ms);
-        let entry = self.switch_blocks.entry(block).or_default();
+        let entry = self.switch_blocks.open_entry(block);
+        let previous = entry.observation.take();
+        let mut detections = previous.map_or_else(Vec::new, |it| it.detections);
+        detections.clone_from(&report.detections);
         entry.observation =
             (is_matching && header.timestamp_ms <= latest_ms).then(|| SwitchObservation {
                 date_ms: header.timestamp_ms.min(time_ms),
-                detections: report.detections.clone(),
+                detections,
             });
         if is_matching {
             entry.clamps.retain(|clamp| {
@@ -63,7 +111,7 @@ impl SafetyMonitor {
                 if !is_matching || !self.may_move_switches(header, command) {
                     return Err(Violation::UnsafeSwitchCommand { block });
                 }
-                let entry = self.switch_blocks.entry(block).or_default();
+                let entry = self.switch_blocks.open_entry(block);
                 entry.outstanding_serial = Some(command.serial);
                 Ok(())
             }
@@ -73,7 +121,8 @@ impl SafetyMonitor {
 
     fn may_move_switches(&self, header: &SwitchReportHeader, command: &SwitchCommand) -> bool {
         let (block, layout) = (header.block, &self.configuration.layout);
-        let (track, entry) = (&self.blocks[block.index()], &self.switch_blocks[&block]);
+        let track = &self.blocks[block.index()];
+        let entry = (self.switch_blocks.get_entry(block)).expect("the report has opened it");
         let judged_at_ms = header.detection_timestamp_ms.max(self.batch_time_ms);
         let needed_positions = (self.get_path(TrainId(track.holder)).iter())
             .find(|&&it| layout.segment_block(it) == block)
@@ -100,7 +149,7 @@ impl SafetyMonitor {
     pub fn may_be_proven(&self, segment: SegmentId, judged_at_ms: u64) -> bool {
         let layout = &self.configuration.layout;
         let block = layout.segment_block(segment);
-        let Some(entry) = self.switch_blocks.get(&block) else {
+        let Some(entry) = self.switch_blocks.get_entry(block) else {
             return false;
         };
         let observation = (entry.observation.as_ref()).filter(|it| {
@@ -120,7 +169,7 @@ impl SafetyMonitor {
     /// Whether `segment` needs a clamped switch.
     pub(super) fn needs_clamp(&self, segment: SegmentId) -> bool {
         let layout = &self.configuration.layout;
-        (self.switch_blocks.get(&layout.segment_block(segment))).is_some_and(|entry| {
+        (self.switch_blocks.get_entry(layout.segment_block(segment))).is_some_and(|entry| {
             (layout.segment_switch_positions(segment).iter())
                 .any(|it| entry.find_clamp(it.switch_index).is_some())
         })
@@ -128,12 +177,16 @@ impl SafetyMonitor {
 
     /// Whether the train that holds `block` may have been permitted to move in it.
     pub(super) fn may_be_permitted(&self, block: BlockId) -> bool {
-        !self.is_controlled(block) || self.switch_blocks.get(&block).is_none_or(|it| it.is_locked)
+        !self.is_controlled(block)
+            || self
+                .switch_blocks
+                .get_entry(block)
+                .is_none_or(|it| it.is_locked)
     }
 
     pub(super) fn set_switch_lock(&mut self, block: BlockId, is_locked: bool) {
         if self.is_controlled(block) {
-            self.switch_blocks.entry(block).or_default().is_locked = is_locked;
+            self.switch_blocks.open_entry(block).is_locked = is_locked;
         }
     }
 
@@ -158,7 +211,7 @@ impl SafetyMonitor {
         switch_index: u16,
         position_index: Option<u16>,
     ) {
-        let clamps = &mut self.switch_blocks.entry(block).or_default().clamps;
+        let clamps = &mut self.switch_blocks.open_entry(block).clamps;
         clamps.retain(|it| it.switch_index != switch_index);
         clamps.extend(position_index.map(|position_index| SwitchPosition {
             switch_index,
@@ -173,7 +226,7 @@ impl SafetyMonitor {
         }
         for record in &snapshot.switches {
             let command = record.command.as_ref();
-            let entry = self.switch_blocks.entry(record.block).or_default();
+            let entry = self.switch_blocks.open_entry(record.block);
             entry.observation.clone_from(&record.observation);
             entry.clamps.clone_from(&record.clamps);
             entry.outstanding_serial = command.map(|it| it.serial);
@@ -184,26 +237,27 @@ impl SafetyMonitor {
     /// Deletes the entries of retired blocks, and the observations that have expired.
     pub(super) fn prune_switches(&mut self) {
         let max_age_ms = self.configuration.parameters.report_max_age_ms;
-        self.switch_blocks.retain(|block, entry| {
+        self.switch_blocks.retain_entries(|block, entry| {
             (entry.observation).take_if(|it| self.batch_time_ms - it.date_ms > max_age_ms);
             !self.blocks[block.index()].is_retired
         });
     }
 
     pub(super) fn recover_switches(&mut self, may_have_lost_answers: bool) {
-        for entry in self.switch_blocks.values_mut() {
+        self.switch_blocks.retain_entries(|_, entry| {
             entry.observation = None;
             if may_have_lost_answers {
                 entry.clamps.clear();
             }
-        }
+            true
+        });
     }
 
     /// Whether `snapshot` has exactly the monitor's observations and clamps.
     pub(super) fn has_equal_switches(&self, snapshot: &Snapshot) -> bool {
         let is_fresh = |it: &&SwitchObservation| self.is_fresh(it.date_ms, self.batch_time_ms);
-        let expected = (self.switch_blocks.iter())
-            .map(|(&block, it)| (block, it.observation.as_ref().filter(is_fresh), &it.clamps));
+        let expected = (self.switch_blocks.iter_entries())
+            .map(|(block, it)| (block, it.observation.as_ref().filter(is_fresh), &it.clamps));
         let actual =
             (snapshot.switches.iter()).map(|it| (it.block, it.observation.as_ref(), &it.clamps));
         (expected.filter(|it| it.1.is_some() || !it.2.is_empty()))

@@ -11,14 +11,14 @@ use crate::ExecutionError;
 use std::sync::Arc;
 use vumara_authority::{
     Authority, BlockId, CommandRefusal, CommandReply, ControllerPayload, Controllers, Device,
-    DispatcherId, Encoding, Report, SensorState, SwitchReportHeader, TrainId,
+    DispatcherId, Encoding, PREFETCH_LEVEL_COUNT, Report, SensorState, SwitchReportHeader, TrainId,
 };
 use vumara_change::{ChangeRefusal, ClusterCommand, ClusterReply, CommandContext, Configurations};
 use vumara_protocol::frame::Acknowledgement;
 use vumara_protocol::prefetch::PREFETCH_DISTANCE;
 use vumara_protocol::{
-    Answer, BatchId, DeviceClass, Digest, HashList, InputArray, InputKind, InputRef, Outcome,
-    REPORT_CLEAR_AFTER_OCCUPIED, REPORT_STATE_MASK,
+    Answer, BatchId, DeviceClass, Digest, HashList, Input, InputArray, InputKind, InputRef,
+    Outcome, REPORT_CLEAR_AFTER_OCCUPIED, REPORT_STATE_MASK,
 };
 
 /// The outcome of one input, and the session number that its answer states.
@@ -230,10 +230,7 @@ impl<'a> BatchRun<'a> {
             }
         }
         self.apply_reports(&reports);
-        switch_reports.sort_unstable_by_key(|&(block, ..)| block);
-        for (block, input_index, input) in switch_reports {
-            self.execute_switch_report(input_index, input, block)?;
-        }
+        self.execute_switch_reports(switch_reports)?;
         for (dispatcher, input_index, input) in commands {
             self.execute_command(input_index, input, DispatcherId(dispatcher))?;
         }
@@ -321,10 +318,45 @@ impl<'a> BatchRun<'a> {
         Ok(())
     }
 
+    /// Executes `reports` in the order of their blocks, and prefetches as for requests.
+    fn execute_switch_reports(
+        &mut self,
+        mut reports: Vec<(BlockId, u32, InputRef<'_>)>,
+    ) -> Result<(), ExecutionError> {
+        reports.sort_unstable_by_key(|&(block, ..)| block);
+        let mut digests = Vec::new();
+        Input::compute_digests(
+            reports.iter().map(|it| it.2),
+            &mut HashList::default(),
+            &mut digests,
+        );
+        let first_device = self.recorder.roster.initial_counts()[0];
+        for step in 0..reports.len() + PREFETCH_LEVEL_COUNT {
+            for level in 0..PREFETCH_LEVEL_COUNT {
+                let Some(&(block, _, input)) = reports.get(step.wrapping_sub(level)) else {
+                    continue;
+                };
+                let (recorder, device) = (&mut self.recorder, input.header.device);
+                recorder.prefetch_last_answer(level, (device.0 - first_device) as usize);
+                (recorder.monitor.iter()).for_each(|it| it.prefetch_switch_report(level, block));
+                if level == 0 {
+                    recorder.table.prefetch_record(device);
+                    recorder.call_watcher(|watcher, _| watcher.prefetch_switch_report(block));
+                }
+            }
+            if let Some(index) = step.checked_sub(PREFETCH_LEVEL_COUNT) {
+                let (block, input_index, input) = reports[index];
+                self.execute_switch_report(input_index, input, digests[index], block)?;
+            }
+        }
+        Ok(())
+    }
+
     fn execute_switch_report(
         &mut self,
         input_index: u32,
         input: InputRef<'_>,
+        digest: Digest,
         block: BlockId,
     ) -> Result<(), ExecutionError> {
         let Ok(payload) = ControllerPayload::decode(input.payload) else {
@@ -345,8 +377,7 @@ impl<'a> BatchRun<'a> {
             watcher.handle_switch_report(context, input, block, payload.observation_height, &reply)
         });
         self.recorder.encode_reply(&reply)?;
-        self.recorder
-            .record_answer(input, input.compute_digest(), verdict);
+        self.recorder.record_answer(input, digest, verdict);
         Ok(())
     }
 

@@ -8,7 +8,9 @@ use super::table::DeviceTable;
 use crate::ExecutionError;
 use crate::watcher::{Context, Watcher, WatcherGuard};
 use std::sync::Arc;
-use vumara_authority::{Encoding, Layout, SafetyMonitor, Violation};
+use vumara_authority::{
+    Encoding, Layout, SafetyMonitor, Violation, prefetch_counts, prefetch_value,
+};
 use vumara_protocol::frame::MAX_DECISION_BYTES;
 use vumara_protocol::{Answer, DeviceRoster, Digest, InputKind, InputRef};
 
@@ -46,6 +48,25 @@ impl Recorder<'_> {
                 time_ms: self.time_ms,
             };
             self.watcher.call_watcher(|watcher| call(watcher, &context));
+        }
+    }
+
+    /// Prefetches `level` of the stored answer at `index`: see [`vumara_authority::PREFETCH_LEVEL_COUNT`].
+    #[inline(always)]
+    pub(super) fn prefetch_last_answer(&self, level: usize, index: usize) {
+        let last_answer = &self.last_answers[index];
+        let find_answer = || last_answer.as_ref()?.as_complete();
+        if level == 0 {
+            prefetch_value(last_answer);
+        } else if level == 2
+            && let Some(answer) = find_answer()
+        {
+            prefetch_counts(answer);
+            prefetch_value(&**answer);
+        } else if level == 3
+            && let Some(answer) = find_answer()
+        {
+            prefetch_value(answer.decision.as_slice());
         }
     }
 

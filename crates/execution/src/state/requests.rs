@@ -13,7 +13,6 @@ use std::sync::{LazyLock, mpsc};
 use std::thread;
 use vumara_authority::{
     Authority, HeldBlock, PREFETCH_LEVEL_COUNT, Request, SegmentId, TrainId, TrainReply,
-    prefetch_counts,
 };
 use vumara_protocol::prefetch::prefetch_value;
 use vumara_protocol::{Digest, HashList, Input, InputRef, REQUEST_TRAILER_FLAG};
@@ -244,20 +243,9 @@ impl CheckStage<'_, '_> {
         else {
             return;
         };
-        let last_answer = &recorder.last_answers[train.0 as usize];
-        let find_answer = || last_answer.as_ref()?.as_complete();
+        recorder.prefetch_last_answer(level, train.0 as usize);
         if level == 0 {
-            prefetch_value(last_answer);
             prefetch_value(reply.authority.as_slice());
-        } else if level == 2
-            && let Some(answer) = find_answer()
-        {
-            prefetch_counts(answer);
-            prefetch_value(&**answer);
-        } else if level == 3
-            && let Some(answer) = find_answer()
-        {
-            prefetch_value(answer.decision.as_slice());
         }
         (recorder.monitor.iter()).for_each(|it| it.prefetch_request(level, *train, request));
         recorder.call_watcher(|it, context| it.prefetch_request(context, level, *train, reply));

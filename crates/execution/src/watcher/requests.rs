@@ -182,7 +182,7 @@ impl Watcher {
             {
                 self.watches.watch_held_block(block, held.detection);
                 if !held.is_stopped {
-                    self.switches.record_proof(block);
+                    self.switches.record_proof(context, block);
                 }
             }
             has_block_restriction |= held.is_stopped

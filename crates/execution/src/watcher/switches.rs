@@ -2,7 +2,7 @@
 
 use super::watches::Subject;
 use super::{Context, Priority, Watcher};
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use vumara_authority::{
     BlockId, Configuration, Controllers, Detection, HeldBlock, Report, SensorState, SwitchReply,
     TrainId,
@@ -30,7 +30,8 @@ struct SwitchWatch {
 #[derive(Default)]
 pub(super) struct SwitchWatches {
     controllers: Controllers,
-    blocks: HashMap<BlockId, SwitchWatch>,
+    /// By block, up to the last controlled one.
+    blocks: Vec<Option<SwitchWatch>>,
     /// The blocks whose controller's newest answer is `Deferred`, until their next `Clear`.
     deferred_blocks: HashSet<BlockId>,
     outdated_blocks: Vec<(BlockId, Priority)>,
@@ -42,7 +43,9 @@ impl SwitchWatches {
         if configuration.controls_switches {
             self.controllers = configuration.controllers.clone();
             for (_, block) in self.controllers.iter() {
-                self.blocks.entry(block).or_default();
+                self.blocks
+                    .resize_with(self.blocks.len().max(block.index() + 1), || None);
+                self.blocks[block.index()].get_or_insert_default();
             }
         }
     }
@@ -66,8 +69,12 @@ impl SwitchWatches {
 
     /// Records that a reply shows `block` without a stop.
     #[inline]
-    pub(super) fn record_proof(&mut self, block: BlockId) {
-        if let Some(watch) = self.blocks.get_mut(&block) {
+    pub(super) fn record_proof(&mut self, context: &Context<'_>, block: BlockId) {
+        // The monitor has just read the layout's entry, and this table's is in no cache.
+        if self.has_control()
+            && !context.layout.block_switches(block).is_empty()
+            && let Some(watch) = self.blocks.get_mut(block.index()).and_then(Option::as_mut)
+        {
             watch.proof = Proof::Present;
         }
     }
@@ -81,6 +88,11 @@ impl SwitchWatches {
 }
 
 impl Watcher {
+    #[inline]
+    pub(crate) fn prefetch_switch_report(&self, block: BlockId) {
+        vumara_protocol::prefetch::prefetch_item(&self.switches.blocks, block.index());
+    }
+
     /// Handles the `authority` of a reply to `input`, after [`Self::handle_description`]. Returns
     /// whether an equal reply would need no work.
     pub(super) fn handle_held_switches(
@@ -97,7 +109,12 @@ impl Watcher {
                 context.layout.segment_block(held.segment),
                 self.is_granted(held.segment),
             );
-            let Some(watch) = self.switches.blocks.get_mut(&block) else {
+            let Some(watch) = self
+                .switches
+                .blocks
+                .get_mut(block.index())
+                .and_then(Option::as_mut)
+            else {
                 continue;
             };
             is_repeatable = false;
@@ -123,7 +140,12 @@ impl Watcher {
         observation_height: u64,
         reply: &SwitchReply,
     ) {
-        let Some(watch) = self.switches.blocks.get_mut(&block) else {
+        let Some(watch) = self
+            .switches
+            .blocks
+            .get_mut(block.index())
+            .and_then(Option::as_mut)
+        else {
             return;
         };
         watch.observation_height = observation_height;
