@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{Block, NO_HOLDER, SafetyMonitor, Violation};
-use crate::{BlockId, BlockRecord, Configuration, Recovery, Succession, TrainId};
+use crate::{BlockId, Configuration, Recovery, SensorState, Succession, TrainId};
 
 impl SafetyMonitor {
     /// Checks a change that the implementation has accepted, and applies it to the tables.
@@ -106,7 +106,10 @@ impl SafetyMonitor {
             return;
         };
         for block in self.configuration.layout.blocks() {
-            if self.export_block(&self.blocks[block.index()]) == BlockRecord::Silent {
+            let entry = self.blocks[block.index()];
+            if entry.state == Some(SensorState::Clear)
+                && !self.is_fresh(entry.date_ms, self.batch_time_ms)
+            {
                 self.blocks[block.index()].state = None;
             }
             let released_at_ms = self.find_release_time(block).unwrap_or(0);

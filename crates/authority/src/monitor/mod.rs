@@ -211,19 +211,6 @@ impl SafetyMonitor {
         self.capture_tables().check_snapshot(snapshot)
     }
 
-    fn export_block(&self, block: &Block) -> BlockRecord {
-        match block.state {
-            Some(SensorState::Clear) if self.is_fresh(block.date_ms, self.batch_time_ms) => {
-                BlockRecord::Clear {
-                    age_ms: (self.batch_time_ms - block.date_ms) as u16,
-                }
-            }
-            Some(SensorState::Clear) | None => BlockRecord::Silent,
-            Some(SensorState::Occupied) => BlockRecord::Occupied,
-            Some(SensorState::Disturbed) => BlockRecord::Disturbed,
-        }
-    }
-
     fn is_fresh(&self, date_ms: u64, judged_at_ms: u64) -> bool {
         judged_at_ms - date_ms <= self.configuration.parameters.report_max_age_ms
     }
