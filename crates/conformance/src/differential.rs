@@ -270,6 +270,8 @@ impl Run<'_> {
     fn run_switch_report(&mut self) -> Result<(), String> {
         let (header, report) = self.generator.generate_switch_report(&self.model);
         let before = self.model.clone();
+        (0..vumara_authority::PREFETCH_LEVEL_COUNT)
+            .for_each(|level| self.monitor.prefetch_switch_report(level, header.block));
         let reply = self.compare(&(header, &report), |authority| {
             authority.apply_switch_report(&header, &report)
         })?;

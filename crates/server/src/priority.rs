@@ -8,8 +8,14 @@
 #[cfg(target_os = "linux")]
 const NICE_INCREMENT: i32 = 5;
 
-/// Lowers the priority of the calling thread, and of the threads that it starts later.
+/// With more cores, ordering rarely waits for one, and the others would only yield to other processes.
+const MAX_CONTENDED_CORE_COUNT: usize = 2;
+
+/// Lowers the priority of the calling thread, and of the threads that it starts later, if there are few cores.
 pub(crate) fn lower_thread_priority() {
+    if std::thread::available_parallelism().is_ok_and(|it| it.get() > MAX_CONTENDED_CORE_COUNT) {
+        return;
+    }
     // Other systems have one such value per process.
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::process::nice(NICE_INCREMENT) {

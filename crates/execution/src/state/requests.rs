@@ -14,7 +14,7 @@ use std::thread;
 use vumara_authority::{
     Authority, HeldBlock, PREFETCH_LEVEL_COUNT, Request, SegmentId, TrainId, TrainReply,
 };
-use vumara_protocol::prefetch::prefetch_value;
+use vumara_protocol::prefetch::{prefetch_item, prefetch_value};
 use vumara_protocol::{Digest, HashList, Input, InputRef, REQUEST_TRAILER_FLAG};
 
 /// Spreads the first position in the order of requests evenly over the trains.
@@ -31,6 +31,8 @@ const MIN_PIPELINED_REQUEST_COUNT: usize = 1_536;
 const MIN_URGENT_PIPELINED_REQUEST_COUNT: usize = 256;
 /// The first and the last chunk overlap with nothing, so there are at least this many.
 const MIN_PIPELINED_CHUNK_COUNT: usize = 8;
+/// In requests, between a reply or a path and the first level of its state.
+const CONTENTS_PREFETCH_DISTANCE: usize = 2;
 /// More than a batch has at 64 times the national load.
 const MAX_SPARE_BUFFER_COUNT: usize = 16_384;
 
@@ -154,6 +156,20 @@ fn run_pipeline<'a>(
 }
 
 impl<'a> Chunk<'a> {
+    /// Prefetches what the steps after `step` read of this chunk, which another core may have written.
+    #[inline(always)]
+    fn prefetch_contents(&self, step: usize) {
+        prefetch_item(&self.requests, step + 2 * CONTENTS_PREFETCH_DISTANCE);
+        prefetch_item(&self.replies, step + 2 * CONTENTS_PREFETCH_DISTANCE);
+        let index = step + CONTENTS_PREFETCH_DISTANCE;
+        if let (Some((_, request)), Some(reply)) =
+            (self.requests.get(index), self.replies.get(index))
+        {
+            prefetch_value(request.get_path());
+            prefetch_value(reply.authority.as_slice());
+        }
+    }
+
     /// Fills this empty chunk with `inputs`, and the replies of the rules.
     fn apply_rules(
         &mut self,
@@ -216,6 +232,7 @@ impl CheckStage<'_, '_> {
         self.digests.clear();
         Input::compute_digests(inputs, &mut self.hash_list, &mut self.digests);
         for step in 0..chunk.requests.len() + PREFETCH_LEVEL_COUNT {
+            chunk.prefetch_contents(step);
             const { assert!(PREFETCH_LEVEL_COUNT == 4) };
             self.prefetch_request(chunk, step, 0);
             self.prefetch_request(chunk, step, 1);
@@ -244,9 +261,6 @@ impl CheckStage<'_, '_> {
             return;
         };
         recorder.prefetch_last_answer(level, train.0 as usize);
-        if level == 0 {
-            prefetch_value(reply.authority.as_slice());
-        }
         (recorder.monitor.iter()).for_each(|it| it.prefetch_request(level, *train, request));
         recorder.call_watcher(|it, context| it.prefetch_request(context, level, *train, reply));
     }
