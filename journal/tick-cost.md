@@ -32,6 +32,7 @@ between packets, so most of its code and data are out of the caches: Ed25519 too
 | **Redundancy only for 30 s after a loss.** Each short message was repeated after 2 ms, mostly alone. A copy now waits a quarter of a round trip for the next packet. | 27 to 18 datagrams, 11.8 to 6.7 kB, 25 to 17 context switches |
 | **Tables of each key's multiples.** `[s]B - [k]A` is 74 additions, and is compared in compressed form. Whatever that does not accept goes to `ed25519-zebra`. | In a loop, 118 to 69 µs for 4 signatures, and 38 to 20 µs for one |
 | **No attempt to send after each received packet,** and no address on single datagrams | 1,542 and 1,649 to 1,487 and 1,487 µs |
+| **Connections on the heap.** Each poll copied empty slots of several KiB for handshakes. | 0.8% of the profile. With ticks of 16 ms: 1,828, 1,914 and 2,007 to 1,785, 1,899 and 1,930 µs, which is within the noise |
 | **Yes votes and relays wait for outstanding echoes,** and repeated digests take one byte. These two were timed only together. | Attacked: 69 to 44 datagrams, 48 to 28 kB, 3.4 to 2.8 syncs, and 3,768 and 3,821 to 3,351 and 3,266 µs. The first alone: 163 to 128 yes votes in 128 simulated ticks |
 | **A relay leaves with the first vote** | Attacked: 43.5 and 44.9 to 38.7 and 40.8 datagrams |
 | **Fat link-time optimization, and one code generation unit** | The whole replica: 0.326 and 0.334 to 0.310 and 0.305 cores |

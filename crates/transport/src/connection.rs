@@ -129,9 +129,10 @@ struct UnansweredDial {
 
 pub(crate) struct Connection<S> {
     socket: S,
-    endpoint: Endpoint,
+    endpoint: Box<Endpoint>,
     pub tag: ConnectionTag,
-    pub quic: quinn_proto::Connection,
+    /// It takes several KiB, which every poll would otherwise copy with its empty slots for handshakes.
+    pub quic: Box<quinn_proto::Connection>,
     pub started_at: Instant,
     pub is_readable: bool,
     /// When [`Self::flush_packets`] must run next.
@@ -148,9 +149,9 @@ impl<S> Connection<S> {
     ) -> Self {
         Self {
             socket,
-            endpoint,
+            endpoint: Box::new(endpoint),
             tag,
-            quic,
+            quic: Box::new(quic),
             started_at: now,
             is_readable: false,
             deadline: now,

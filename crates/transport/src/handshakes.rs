@@ -107,6 +107,7 @@ impl<S> AcceptedDials<S> {
         network: &mut impl Network<Socket = S>,
         peer_budget: &mut Budget,
     ) -> Option<Established<S>> {
+        self.iter_connections().next()?;
         let mut completed = Vec::new();
         self.unproven.retain_mut(|dial| {
             let established =

@@ -73,3 +73,9 @@ fn a_received_message_causes_no_attempt_to_send() {
     // Feedback can be due at that moment.
     assert_below(attempt_count, 10);
 }
+
+/// Each poll moves empty slots of this size for every peer.
+#[test]
+fn a_connection_keeps_its_large_parts_on_the_heap() {
+    assert_below(size_of::<crate::connection::Connection<Socket>>(), 256);
+}
