@@ -191,6 +191,15 @@ impl<T: Tally> Session<T> {
         prefetch_value(&self.notifications);
     }
 
+    /// Prefetches what a resend reads. It reads the session's state.
+    #[inline]
+    pub(crate) fn prefetch_newest_input(&self) {
+        if let Some(newest) = self.outstanding.last() {
+            prefetch_value(newest);
+            prefetch_value(&self.keys);
+        }
+    }
+
     /// Opens the session if that has not begun, and returns whether it can take an input now.
     #[inline]
     pub(crate) fn ensure_open(&mut self, now: Micros, outbox: &mut Outbox) -> bool {

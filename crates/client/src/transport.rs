@@ -18,8 +18,10 @@ use vumara_protocol::REPLICA_COUNT;
 use crate::{Action, ConnectionError, ConnectionId, Endpoint, Micros};
 
 const TIMER_TOKEN: Token = Token(usize::MAX);
-/// The most bytes read from one socket before the other ready sockets are read.
-const READ_BUFFER_BYTES: usize = 256 << 10;
+/// A read can hold 3,000 acknowledgements.
+const READ_BUFFER_BYTES: usize = 16 << 10;
+/// After this time with one socket, the other ready sockets are read, and then the application runs.
+const READ_SLICE_US: Micros = 1_000;
 /// Large enough that all ready sockets are read before one of them can time out.
 const MAX_EVENT_COUNT: usize = 32 << 10;
 
@@ -235,19 +237,27 @@ impl Transport {
         let Some(socket) = find_socket(&mut self.sockets, connection) else {
             return;
         };
-        socket.is_readable = false;
-        match socket.stream.read(&mut self.buffer) {
-            Ok(0) => report_failure(endpoint, connection, ErrorKind::UnexpectedEof),
-            Ok(byte_count) => {
-                socket.is_readable = byte_count == self.buffer.len() || socket.is_closing;
-                endpoint.handle_bytes(read_monotonic_us(), connection, &self.buffer[..byte_count]);
+        let mut slice_end = None;
+        loop {
+            socket.is_readable = false;
+            match socket.stream.read(&mut self.buffer) {
+                Ok(0) => report_failure(endpoint, connection, ErrorKind::UnexpectedEof),
+                Ok(byte_count) => {
+                    socket.is_readable = byte_count == self.buffer.len() || socket.is_closing;
+                    let now = read_monotonic_us();
+                    slice_end.get_or_insert(now + READ_SLICE_US);
+                    endpoint.handle_bytes(now, connection, &self.buffer[..byte_count]);
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                Err(error) if error.kind() == ErrorKind::Interrupted => socket.is_readable = true,
+                Err(error) => report_failure(endpoint, connection, error.kind()),
             }
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-            Err(error) if error.kind() == ErrorKind::Interrupted => socket.is_readable = true,
-            Err(error) => report_failure(endpoint, connection, error.kind()),
-        }
-        if socket.is_readable {
-            self.readable.push_back(connection);
+            if !socket.is_readable {
+                return;
+            }
+            if slice_end.is_none_or(|end| read_monotonic_us() >= end) {
+                return self.readable.push_back(connection);
+            }
         }
     }
 }

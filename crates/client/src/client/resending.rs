@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use vumara_protocol::ReplicaMask;
 use vumara_protocol::frame::Receipt;
-use vumara_protocol::prefetch::{PREFETCH_DISTANCE, prefetch_value};
+use vumara_protocol::prefetch::PREFETCH_DISTANCE;
 
 use super::Client;
 use crate::resends::{OverdueDevices, Priority};
@@ -16,6 +16,25 @@ use crate::{ConnectionId, DeviceHandle, GroupId, Micros};
 const MIN_RESENDS_PER_SWEEP: usize = 256;
 
 impl Client {
+    /// Calls `visit` with each device of `group`, whose unanswered inputs are then in the cache.
+    pub(super) fn visit_members(
+        &mut self,
+        group: GroupId,
+        mut visit: impl FnMut(&mut Self, DeviceHandle),
+    ) {
+        let members = std::mem::take(&mut self.group_members[group.0 as usize]);
+        for (index, &device) in members.iter().enumerate() {
+            if let Some(&later) = members.get(index + PREFETCH_DISTANCE) {
+                with_session!(self, later, prefetch_state());
+            }
+            if let Some(&later) = members.get(index + PREFETCH_DISTANCE / 2) {
+                with_session!(self, later, prefetch_newest_input());
+            }
+            visit(self, device);
+        }
+        self.group_members[group.0 as usize] = members;
+    }
+
     pub(super) fn resend_on_connection(
         &mut self,
         now: Micros,
@@ -24,13 +43,13 @@ impl Client {
     ) {
         for &priority in priorities {
             let replicas = ReplicaMask::of(connection.replica);
-            for &device in &self.group_members[connection.group.0 as usize] {
+            self.visit_members(connection.group, |client, device| {
                 with_session!(
-                    self,
+                    client,
                     device,
-                    resend_input(now, replicas, priority, &mut self.outbox)
+                    resend_input(now, replicas, priority, &mut client.outbox)
                 );
-            }
+            });
         }
     }
 
@@ -60,7 +79,7 @@ impl Client {
                 if let Some(DeviceHandle::Sensor(later)) =
                     resends.peek_device(priority, PREFETCH_DISTANCE)
                 {
-                    prefetch_value(&self.sensors[later.0 as usize].session.outstanding);
+                    self.sensors[later.0 as usize].session.prefetch_state();
                 }
                 if let Some(sent_us) = with_session!(self, device, check_resend_entry(priority)) {
                     let key = (priority, with_session!(self, device, group));
@@ -90,6 +109,9 @@ impl Client {
         let device_count = self.group_members[group.0 as usize].len();
         let mut remaining_count = MIN_RESENDS_PER_SWEEP.max(device_count / sweep_count);
         while let Some(Reverse((listed_us, device))) = devices.pop() {
+            if let Some(&Reverse((_, next))) = devices.peek() {
+                with_session!(self, next, prefetch_state());
+            }
             let Some(sent_us) = with_session!(self, device, check_resend_entry(priority)) else {
                 continue;
             };

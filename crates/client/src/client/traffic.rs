@@ -86,9 +86,9 @@ impl Client {
     /// no longer counts as faulty. It votes again after a resend.
     pub(super) fn discard_votes_of_lost_connections(&mut self) {
         while let Some((group, replica)) = self.outbox.connections.lost_connections.pop() {
-            for &device in &self.group_members[group.0 as usize] {
-                with_session!(self, device, discard_votes(replica));
-            }
+            self.visit_members(group, |client, device| {
+                with_session!(client, device, discard_votes(replica));
+            });
         }
     }
 

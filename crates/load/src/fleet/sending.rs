@@ -16,10 +16,10 @@ use crate::network::Application;
 const OPEN_WINDOW: usize = 16_384;
 /// How often start-up looks for its next step.
 const START_UP_POLL_INTERVAL_US: Micros = 2_000;
-/// The most scheduled inputs between two reads of the sockets. One read of a socket takes the
-/// answers to a whole portion, so a backlog of inputs cannot starve the answers.
-const MAX_REPORT_PORTION_LENGTH: usize = 4096;
-const MAX_REQUEST_PORTION_LENGTH: usize = 256;
+/// The most scheduled inputs between two reads of the sockets, so that a backlog of inputs cannot
+/// starve the answers. At 64x a thread has that many in 130 ms, which exceeds the reads' time.
+const MAX_REPORT_PORTION_LENGTH: usize = 16_384;
+const MAX_REQUEST_PORTION_LENGTH: usize = 1024;
 /// The devices whose state is loaded together.
 const PREFETCH_COUNT: usize = 32;
 /// The step of the physical simulation, which is when sensors detect changes.
