@@ -231,6 +231,14 @@ impl Driver {
         self.link_store.save_links(&self.client)
     }
 
+    /// Sends the unchanged reports that wait for others, since the next call may be long in coming.
+    fn send_held_reports(&mut self) -> io::Result<()> {
+        match self.client.write_held_reports() {
+            true => self.run_once(0),
+            false => Ok(()),
+        }
+    }
+
     fn count_connected_replicas(&self) -> usize {
         let statuses = self.client.get_replica_statuses().iter();
         statuses.filter(|it| it.connected_count > 0).count()

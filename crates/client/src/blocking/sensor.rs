@@ -151,6 +151,7 @@ impl SensorClient {
         let (started_us, deadline) = (read_monotonic_us(), compute_deadline(timeout));
         let mut renewed = Vec::from_iter(self.unacknowledged.keys().copied());
         let mut has_sent = self.send_renewals(&mut renewed);
+        self.driver.send_held_reports()?;
         let mut refusal = self.run_once(0)?;
         while (self.check_unacknowledged_sessions()).any(|result| result.is_ok()) {
             let now = read_monotonic_us();
@@ -228,10 +229,11 @@ impl SensorClient {
             }
             let repetition_us = self.schedule.get_repetition_time(interval_us);
             if let Some(refusal) = self.run_once(deadline.min(repetition_us.unwrap_or(deadline)))? {
+                self.driver.send_held_reports()?;
                 return Err(refusal);
             }
             if read_monotonic_us() >= deadline {
-                return Ok(());
+                return Ok(self.driver.send_held_reports()?);
             }
         }
     }

@@ -88,7 +88,8 @@ mod traffic;
 ///
 /// A *group* is 7 connections, for one device or tens of thousands. The groups of a client share
 /// heights, verified signatures and connection pacing. With 8 or more devices, inputs share frames,
-/// and replicas write at most every 4 ms (`set_answer_interval`).
+/// and replicas write at most every 4 ms (`set_answer_interval`). In an area with over 32,000 reports
+/// a second, an unchanged report may wait 25 ms for others of its group.
 ///
 /// The event for a ticket also settles the lower ones. A repetition has the ticket of the call that
 /// it repeats, so one ticket can be answered several times.
@@ -142,7 +143,8 @@ impl Client {
         layout_digest: &[u8; 32],
         nonce_seed: [u8; 32],
     ) -> Self {
-        let connections = Connections::new(&cluster, nonce_seed);
+        let mut connections = Connections::new(&cluster, nonce_seed);
+        connections.set_report_rate(cluster.roster.sensor_count, parameters.report_interval_ms);
         Self {
             checker: SignatureChecker::new(cluster.clone()),
             cluster,
@@ -186,6 +188,13 @@ impl Client {
             train.permission.limit_lifetime(lifetime_us);
         }
         self.outbox.heights.set_parameters(parameters);
+        let sensor_count = self.cluster.roster.sensor_count;
+        (self.outbox.connections).set_report_rate(sensor_count, parameters.report_interval_ms);
+    }
+
+    /// Queues the unchanged reports that wait for others. Returns whether there were any.
+    pub(crate) fn write_held_reports(&mut self) -> bool {
+        self.outbox.connections.write_held_reports(Micros::MAX)
     }
 
     /// Returns the parameters of the newest configuration that the client has verified.

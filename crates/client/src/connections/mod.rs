@@ -6,6 +6,7 @@
 mod dialer;
 mod epochs;
 mod flow;
+mod holding;
 mod keys;
 mod receipts;
 mod seals;
@@ -22,6 +23,7 @@ use vumara_protocol::{Challenge, Cluster, REPLICA_COUNT, ReplicaId, ReplicaMask}
 use self::dialer::Dialer;
 use self::epochs::Assembly;
 use self::flow::Stalls;
+use self::holding::Holds;
 use self::keys::KeyRequests;
 pub(crate) use self::keys::SessionKeys;
 use self::seals::NonceSource;
@@ -117,6 +119,7 @@ pub(crate) struct Connections {
     watched: Vec<ChannelId>,
     /// The groups that may have staged inputs.
     staged_groups: Vec<GroupId>,
+    holds: Holds,
     next_sweep_us: Micros,
     was_stalled: bool,
     stalls: Stalls,
@@ -546,12 +549,14 @@ impl Connections {
         let sweep = (!self.watched.is_empty()).then_some(self.next_sweep_us);
         let attempts = self.dialers.iter().filter_map(Dialer::next_deadline);
         let epoch_check = self.next_epoch_check.map(|check| check.0);
-        attempts.chain(sweep).chain(epoch_check).min()
+        let hold = self.holds.next_deadline();
+        attempts.chain(sweep).chain(epoch_check).chain(hold).min()
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Micros) {
         self.stalls.record_poll(now);
         self.check_epoch(now);
+        self.write_held_reports(now);
         if now >= self.next_sweep_us {
             // After a stall of this thread, responses may be unread and requests unwritten. So one
             // sweep is skipped.

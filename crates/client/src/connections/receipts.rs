@@ -46,6 +46,10 @@ impl Group {
 impl Connections {
     /// Writes a receipt request to the channel `id`, after a new nonce if one is due.
     pub(super) fn write_receipt_request(&mut self, now: Micros, id: ChannelId) {
+        // The request must follow every earlier input.
+        if (self.groups[id.0.0 as usize].staged.held_until_us).is_some() {
+            self.write_staged_inputs(id.0);
+        }
         let channel = &mut self.groups[id.0.0 as usize].channels[id.1.index()];
         let Some(stream) = channel
             .stream

@@ -18,6 +18,8 @@ pub(super) struct StagedInputs {
     /// A connection that ends is removed, since its tag sum is void.
     pub(super) recipients: ReplicaMask,
     tag_sums: [MacTag; REPLICA_COUNT],
+    /// Present while all are unchanged reports that wait for more.
+    pub(super) held_until_us: Option<Micros>,
 }
 
 impl Connections {
@@ -38,6 +40,7 @@ impl Connections {
         let group = &mut self.groups[group_id.0 as usize];
         let is_sheddable = input.header.is_unchanged_report();
         let is_long = input.payload().len() > MAX_SHORT_BYTES;
+        let mut may_wait = is_sheddable;
         let mut recipients = ReplicaMask::default();
         let mut secrets = ArrayVec::<_, REPLICA_COUNT>::new();
         for replica in replicas.iter() {
@@ -68,6 +71,7 @@ impl Connections {
                 {
                     super::request_flush(&mut self.actions, stream, (group_id, replica));
                     nonce.write_frame(&mut stream.output);
+                    may_wait = false;
                     if !std::mem::replace(&mut stream.is_subscribed, true) {
                         let subscription = Subscription {
                             has_notifications: !self.omits_notifications,
@@ -100,8 +104,11 @@ impl Connections {
         }
         if group.device_count < MIN_GATEWAY_DEVICE_COUNT {
             self.write_staged_inputs(group_id);
-        } else if was_empty {
-            self.staged_groups.push(group_id);
+        } else if was_empty || (!may_wait && staged.held_until_us.is_some()) {
+            staged.held_until_us = may_wait
+                .then(|| self.holds.begin_hold(now, group_id, group.device_count))
+                .flatten();
+            (self.staged_groups).extend(staged.held_until_us.is_none().then_some(group_id));
         }
         if is_long {
             self.write_staged_inputs(group_id);
@@ -130,6 +137,6 @@ impl Connections {
             (staged.inputs).write_frame(&mut stream.output, staged.tag_sums[replica.index()]);
         }
         staged.inputs.clear();
-        staged.tag_sums = Default::default();
+        (staged.tag_sums, staged.held_until_us) = Default::default();
     }
 }
