@@ -1,4 +1,9 @@
-//! Finds the segments that a train is on, if the application states them by a predicate.
+//! Relates the position that an application states to its train's path.
+
+/// Returns whether the train is on any segment of `path` in that segment's direction.
+pub(crate) fn is_facing_path<S: PartialEq>(path: &[S], occupied_segments: &[S]) -> bool {
+    occupied_segments.iter().any(|it| path.contains(it))
+}
 
 /// Returns the segments of `path` for which `is_occupying` holds, and the adjacent ones for which it
 /// does. A train is contiguous, so one that is partly off its path is on an adjacent segment.

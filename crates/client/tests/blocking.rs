@@ -111,6 +111,7 @@ fn devices_work_across_restarts_of_the_cluster_and_of_a_train() {
         assert_ne!(train.get_permitted_blocks(|it| it.0 == 2), []);
         assert_eq!(train.get_permitted_blocks(|it| [2, 4].contains(&it.0)), []);
         assert_eq!(train.get_permitted_path(&[2, 4].map(SegmentId)), []);
+        assert_eq!(train.get_permitted_path(&[SegmentId(3)]), []);
     }
 
     let mut dispatchers = [1, 2].map(|offset| {

@@ -589,3 +589,25 @@ fn train_that_restarts_in_a_cut_off_epoch_releases_its_block_in_the_recovered_on
         "the restarted train keeps its block in the recovered epoch"
     );
 }
+
+#[test]
+fn a_network_train_that_has_reversed_has_no_permission_in_its_earlier_direction() {
+    let mut network = MockNetwork::new();
+    let group = network.client.add_group();
+    let keys = [(AreaId(0), derive_keys(ROSTER.sensor_count, 0))];
+    let train = (network.client.add_train(network.now, group, keys.into())).unwrap();
+    network.drive_area(0, |mock| {
+        mock.state_session(0);
+        mock.answer_last_input(&create_description(&[0]));
+    });
+    let [forward, reverse] = [0, 1].map(|it| (AreaId(0), SegmentId(it)).into());
+    let request = NetworkRequest::Move {
+        path: vec![forward],
+        marks: 1,
+    };
+    (network.client.send_request(network.now, train, &request)).unwrap();
+    network.drive_area(0, |mock| mock.answer_last_input(&create_grant(&[0])));
+    let now = network.now + 2_000 * MS;
+    let count_blocks = |it| network.client.get_permitted_blocks(now, train, &[it]).len();
+    assert_eq!([forward, reverse].map(count_blocks), [1, 0]);
+}

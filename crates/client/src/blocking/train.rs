@@ -6,7 +6,7 @@ use vumara_authority::{BlockId, HeldBlock, Layout, Request, SegmentId, TrainRepl
 use vumara_change::Link;
 use vumara_protocol::DeviceKeys;
 
-use crate::position::list_occupied_segments;
+use crate::position::{is_facing_path, list_occupied_segments};
 use crate::{DeviceHandle, TrainHandle, read_monotonic_us};
 
 use super::{Certified, ClientError, Driver, ServiceConfig, compute_deadline};
@@ -95,8 +95,15 @@ impl TrainClient {
     }
 
     /// Returns [`Client::get_permitted_blocks`](crate::Client::get_permitted_blocks) at the current time.
-    /// `occupied_segments` are all that any part of the train is on, in any layout of the cluster.
+    /// `occupied_segments` are all that any part of the train is on, in its direction of travel, and
+    /// in any layout of the cluster.
     pub fn get_permitted_path(&self, occupied_segments: &[SegmentId]) -> &[HeldBlock] {
+        if !is_facing_path(
+            self.driver.client.get_requested_path(self.train),
+            occupied_segments,
+        ) {
+            return &[];
+        }
         (self.driver.client).get_permitted_blocks(
             read_monotonic_us(),
             self.train,

@@ -27,6 +27,7 @@ pub use self::request::{NetworkClientError, NetworkRequest};
 use self::train::{AreaSession, NetworkTrain};
 use crate::blocking::check_session;
 use crate::distance::compute_distance_m;
+use crate::position::is_facing_path;
 use crate::{
     Client, ClientError, DeviceHandle, Event, GroupId, Micros, SessionStatus, Ticket, TrainHandle,
     UsageError,
@@ -372,7 +373,8 @@ impl NetworkClient {
 
     /// Returns the blocks on which `train` may move at `now`, from its rear forward. The train must
     /// brake if there are none, and must obey each block's speed limit and `is_on_sight`.
-    /// `occupied_segments` are all that any part of the train is on, in either direction.
+    /// `occupied_segments` are all that any part of the train is on, in its direction of travel. So a
+    /// train that has reversed has no permission until it has requested that direction.
     pub fn get_permitted_blocks(
         &self,
         now: Micros,
@@ -380,6 +382,9 @@ impl NetworkClient {
         occupied_segments: &[NetworkSegment],
     ) -> Vec<PermittedBlock> {
         let train = self.get_train(train);
+        if !is_facing_path(train.planner.get_path(), occupied_segments) {
+            return Vec::new();
+        }
         (train.planner).get_permitted_blocks(now, occupied_segments, |segment, path_ahead| {
             let (area, handle) = (segment.area, train.find_handle(segment.area)?);
             let is_ahead = |segment| {

@@ -79,11 +79,12 @@ impl Train {
         process: &DeviceProcess,
     ) -> Vec<NetworkSegment> {
         let client = &process.client;
-        let get_occupied_segment = |&position: &u32| {
+        let list_directions = |&position: &u32| {
             let leg = self.legs[position as usize];
-            get_segment(client.get_network(), position, leg, true)
+            [true, false]
+                .map(|is_upward| get_segment(client.get_network(), position, leg, is_upward))
         };
-        let occupied = Vec::from_iter(self.positions.iter().map(get_occupied_segment));
+        let occupied = Vec::from_iter(self.positions.iter().flat_map(list_directions));
         let blocks = client.get_permitted_blocks(now, HANDLE, &occupied);
         Vec::from_iter(blocks.iter().map(|it| (it.area, it.held.segment).into()))
     }
