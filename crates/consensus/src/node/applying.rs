@@ -33,17 +33,24 @@ impl Node {
         }
         // One tick per poll: a replica that is short of processor time still votes promptly, and its
         // backlog does not lengthen the round trips from which the timeouts follow.
-        let is_applied = !self.awaits_ledger_job()
-            && self.ledger.get_applied_tick() < self.get_max_logged_tick()
-            && self.confirm_next_tick(now)
-            && self.apply_next_tick(now);
+        let is_applied = self.may_count_next_tick(now) && self.apply_next_tick(now);
         if is_applied && self.ticks.is_decided(self.ledger.get_applied_tick() + 1) {
             self.outbox.wake_at(now);
+            // A poll can take as long as a job, so the two must overlap.
+            if self.has_ledger_jobs() && self.may_count_next_tick(now) {
+                self.begin_ledger_job();
+            }
         }
         self.skip_to_proven_batch(now, !is_applied && !self.awaits_ledger_job());
         self.skip_empty_ticks(now);
         // One more period stays, for peers that lag a little.
         (self.ticks).prune_through(self.get_settled_tick().saturating_sub(PERIOD_TICKS));
+    }
+
+    fn may_count_next_tick(&mut self, now: Micros) -> bool {
+        !self.awaits_ledger_job()
+            && self.ledger.get_applied_tick() < self.get_max_logged_tick()
+            && self.confirm_next_tick(now)
     }
 
     /// Returns the tick through which neither this replica nor a peer needs any set or statement.

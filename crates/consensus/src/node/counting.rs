@@ -36,6 +36,10 @@ impl Node {
         }
     }
 
+    pub(super) fn has_ledger_jobs(&self) -> bool {
+        self.ledger_jobs.min_listing_count.is_some()
+    }
+
     /// Returns whether the next tick waits for its job.
     pub(super) fn awaits_ledger_job(&self) -> bool {
         self.ledger_jobs.tick == self.ledger.get_applied_tick() + 1
@@ -44,16 +48,39 @@ impl Node {
 
     /// Advances the ledger by the next tick, which is decided, unless that lacks a set or its job's result.
     pub(super) fn count_next_tick(&mut self) -> Option<CountedTick> {
-        let (own, number) = (self.identity.replica, self.ledger.get_applied_tick() + 1);
-        let tick = self.ticks.get_tick(number)?;
-        let included = Vec::from_iter(tick.list_included_sets()?.into_iter().cloned());
-        let jobs = &mut self.ledger_jobs;
-        let finished = jobs.finished.take();
-        if jobs.tick == number {
+        let sets = self.list_decided_sets()?;
+        let finished = self.ledger_jobs.finished.take();
+        if self.ledger_jobs.tick == self.ledger.get_applied_tick() + 1 {
             let FinishedLedgerJob { ledger, counted } = finished?;
             self.ledger = ledger;
             return Some(counted);
         }
+        let sets = self.offer_ledger_job(sets)?;
+        Some((self.ledger).count_sets(&self.identity.cluster, self.identity.replica, sets))
+    }
+
+    /// Begins the job of the next tick, which is decided and has none, if it is large enough.
+    pub(super) fn begin_ledger_job(&mut self) {
+        if let Some(sets) = self.list_decided_sets() {
+            self.offer_ledger_job(sets);
+        }
+    }
+
+    /// Returns `sets` if they are too small for a job.
+    fn offer_ledger_job(&mut self, sets: DecidedSets) -> Option<DecidedSets> {
+        let (jobs, identity) = (&mut self.ledger_jobs, &self.identity);
+        if (jobs.min_listing_count).is_none_or(|count| sets.count_listings() < count) {
+            return Some(sets);
+        }
+        jobs.tick = self.ledger.get_applied_tick() + 1;
+        jobs.unstarted = Some((self.ledger).begin_job(&identity.cluster, identity.replica, sets));
+        None
+    }
+
+    fn list_decided_sets(&self) -> Option<DecidedSets> {
+        let (own, number) = (self.identity.replica, self.ledger.get_applied_tick() + 1);
+        let tick = self.ticks.get_tick(number)?;
+        let included = Vec::from_iter(tick.list_included_sets()?.into_iter().cloned());
         let mut excluded = Vec::new();
         // With fewer sets the hop bound rises, and their owners list their inputs again.
         if included.len() >= AGREEMENT_QUORUM && !is_period_end(number) {
@@ -63,12 +90,7 @@ impl Node {
             let sets = (owners.complement().iter()).filter_map(|owner| tick.get_direct_set(owner));
             excluded.extend(sets.filter(|set| !set_sizes.is_padded(set)).cloned());
         }
-        let (sets, cluster) = (DecidedSets { included, excluded }, &self.identity.cluster);
-        if (jobs.min_listing_count).is_some_and(|count| sets.count_listings() >= count) {
-            (jobs.tick, jobs.unstarted) = (number, Some(self.ledger.begin_job(cluster, own, sets)));
-            return None;
-        }
-        Some(self.ledger.count_sets(cluster, own, sets))
+        Some(DecidedSets { included, excluded })
     }
 }
 
@@ -124,9 +146,7 @@ mod tests {
         assert!(decide_tick(&mut node, challenge, FIRST_TICK + 1).is_none());
         assert_eq!(node.ledger.get_applied_tick(), FIRST_TICK - 1);
         assert_eq!(finish_job(&mut node, job), FIRST_TICK);
-        assert_eq!(node.next_deadline(), 0);
-        let _ = node.poll(0);
-        let job = node.take_ledger_job().unwrap();
+        let job = node.take_ledger_job().expect("the same poll begins it");
         assert_eq!(finish_job(&mut node, job), FIRST_TICK + 1);
     }
 
