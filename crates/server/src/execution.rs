@@ -101,8 +101,7 @@ impl ExecutionThread {
                 }) => {
                     let flow_status = guard.flow.read_status(guard.clock.read_micros());
                     guard.executor.set_flow_status(flow_status);
-                    let mut job = guard.executor.begin_batch(batch.clone(), is_checkpoint);
-                    (job.iter_mut()).for_each(|job| job.announce_successor(!queue.is_empty()));
+                    let job = guard.executor.begin_batch(batch.clone(), is_checkpoint);
                     let (start, finished) = MutexGuard::unlocked(&mut guard, || {
                         if is_answer_deferred {
                             // A wake-up that is still pending serves as well.

@@ -10,14 +10,11 @@ use crate::{
 const UNLISTED: u32 = u32::MAX - 1;
 
 impl SafetyMonitor {
-    /// Like [`crate::Authority::prefetch_request`]. `train` must exist.
+    /// Like [`crate::Authority::prefetch_request`]. `train` must exist, and the rules have just read the layout.
     #[inline]
     pub fn prefetch_request(&self, level: usize, train: TrainId, request: &Request) {
         match level {
-            0 => {
-                self.prefetch_train(train);
-                self.configuration.prefetch_layout(request.get_path());
-            }
+            0 => self.prefetch_train(train),
             1 => prefetch_value(self.get_path(train)),
             2 => self
                 .configuration

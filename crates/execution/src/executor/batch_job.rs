@@ -20,11 +20,6 @@ pub struct FinishedJob {
 }
 
 impl BatchJob {
-    /// States whether another batch waits, in which case smaller ones use a second thread. No result depends on it.
-    pub fn announce_successor(&mut self, has_successor: bool) {
-        self.state.announce_successor(has_successor);
-    }
-
     /// Executes the batch, on any thread.
     pub fn run(mut self) -> FinishedJob {
         let result = self.state.execute_batch(&self.batch).and_then(|executed| {

@@ -89,7 +89,6 @@ struct BatchRun<'a> {
     configurations: &'a mut Configurations,
     retired_flags: &'a [bool],
     controllers: &'a Controllers,
-    has_successor: bool,
     request_buffers: &'a mut RequestBuffers,
     /// Deferred to the end of the batch, because they can replace all of the above.
     cluster_commands: Vec<(u32, DispatcherId, ClusterCommand)>,
@@ -178,7 +177,6 @@ impl<'a> BatchRun<'a> {
             configurations: &mut state.configurations,
             retired_flags: &state.retired_flags,
             controllers: &state.configuration.controllers,
-            has_successor: state.has_successor,
             request_buffers: &mut state.request_buffers,
             cluster_commands: Vec::new(),
         }
@@ -241,7 +239,6 @@ impl<'a> BatchRun<'a> {
             self.authority,
             recorder,
             self.request_buffers,
-            self.has_successor,
         )?;
         self.apply_reports(&later_reports);
         (self.recorder).call_watcher(|watcher, context| watcher.refresh_stale_sensors(context));

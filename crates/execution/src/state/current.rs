@@ -39,8 +39,6 @@ pub(super) struct CurrentState {
     pub(super) retired_flags: Vec<bool>,
     /// Not replicated. Only an executor's state has one.
     pub(super) watcher: WatcherGuard,
-    /// Not replicated: see [`crate::BatchJob::announce_successor`].
-    pub(super) has_successor: bool,
     pub(super) request_buffers: RequestBuffers,
 }
 
@@ -129,7 +127,6 @@ impl CurrentState {
             roster,
             implementation: implementation.clone(),
             layout_tags: configurations.list_layout_tags(),
-            has_successor: false,
             request_buffers: RequestBuffers::default(),
             last_batch: image.checkpoint.batch,
             clock: state.clock,

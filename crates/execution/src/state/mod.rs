@@ -205,13 +205,6 @@ impl StateMachine {
         }
     }
 
-    /// See [`crate::BatchJob::announce_successor`].
-    pub(crate) fn announce_successor(&mut self, has_successor: bool) {
-        if let State::Current(state) = &mut self.state {
-            state.has_successor = has_successor;
-        }
-    }
-
     /// Runs `call` if the state has a watcher.
     pub(crate) fn call_watcher(&mut self, call: impl FnOnce(&mut Watcher)) {
         if let State::Current(state) = &mut self.state {

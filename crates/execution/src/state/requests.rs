@@ -1,43 +1,24 @@
 //! Executes the requests of one batch in chunks, each in two stages: the rules, and the [`Recorder`].
 //!
-//! The stages share no mutable state, so a large batch runs the second one on another thread. The
-//! results are the same. `journal/execution-pipeline.md` has the measurements.
+//! Both run on one thread. A second one would miss its cache wherever the rules have, and was no
+//! faster: see `journal/serial-threads.md`.
 
 use super::admission::Admission;
 use super::batch::Verdict;
 use super::recorder::Recorder;
 use crate::ExecutionError;
 use crate::watcher::ExecutedRequest;
-use std::panic::resume_unwind;
-use std::sync::{LazyLock, mpsc};
-use std::thread;
 use vumara_authority::{
     Authority, HeldBlock, PREFETCH_LEVEL_COUNT, Request, SegmentId, TrainId, TrainReply,
 };
-use vumara_protocol::prefetch::{prefetch_item, prefetch_value};
 use vumara_protocol::{Digest, HashList, Input, InputRef, REQUEST_TRAILER_FLAG};
 
 /// Spreads the first position in the order of requests evenly over the trains.
 const ROTATION_MULTIPLIER: u64 = 2_654_435_761;
 /// The requests that pass each stage together. Their state then stays in the second-level cache.
 const CHUNK_LENGTH: usize = 64;
-/// The same between two threads, where each chunk may have to wake one.
-const PIPELINED_CHUNK_LENGTH: usize = 256;
 /// The answers that are hashed together.
 const HASHED_ANSWER_COUNT: usize = 64;
-/// From this many requests on, the second stage takes about 2 ms, which is worth a thread.
-const MIN_PIPELINED_REQUEST_COUNT: usize = 1_536;
-/// The same while further batches wait, as in a replay.
-const MIN_URGENT_PIPELINED_REQUEST_COUNT: usize = 256;
-/// The first and the last chunk overlap with nothing, so there are at least this many.
-const MIN_PIPELINED_CHUNK_COUNT: usize = 8;
-/// In requests, between a reply or a path and the first level of its state.
-const CONTENTS_PREFETCH_DISTANCE: usize = 2;
-/// More than a batch has at 64 times the national load.
-const MAX_SPARE_BUFFER_COUNT: usize = 16_384;
-
-static HAS_SEVERAL_CORES: LazyLock<bool> =
-    LazyLock::new(|| thread::available_parallelism().is_ok_and(|count| count.get() > 1));
 
 /// A train, the index of its input in the batch, and that input.
 pub(super) type RequestInput<'a> = (TrainId, u32, InputRef<'a>);
@@ -68,25 +49,18 @@ impl RequestBuffers {
             }
         }
         (self.authorities).extend(chunk.replies.drain(..).map(|reply| reply.authority));
-        self.paths.truncate(MAX_SPARE_BUFFER_COUNT);
-        self.authorities.truncate(MAX_SPARE_BUFFER_COUNT);
+        self.paths.truncate(CHUNK_LENGTH);
+        self.authorities.truncate(CHUNK_LENGTH);
     }
 }
 
-/// Prefetches a buffer that is soon reused. Another core may have read it last.
-#[inline]
-fn prefetch_spare<T>(buffers: &[Vec<T>]) {
-    (buffers.iter().nth_back(PREFETCH_LEVEL_COUNT)).inspect(|it| prefetch_value(it.as_slice()));
-}
-
-/// Executes `requests`, which are in train order. `has_successor` says that another batch waits.
+/// Executes `requests`, which are in train order.
 pub(super) fn execute_requests(
     mut requests: Vec<RequestInput<'_>>,
     admission: &mut Admission<'_>,
     authority: &mut dyn Authority,
     recorder: &mut Recorder<'_>,
     buffers: &mut RequestBuffers,
-    has_successor: bool,
 ) -> Result<(), ExecutionError> {
     let train_count = u64::from(recorder.roster.train_count.max(1));
     let offset = (admission.batch.height.wrapping_mul(ROTATION_MULTIPLIER) % train_count) as u32;
@@ -100,16 +74,6 @@ pub(super) fn execute_requests(
         hash_list: HashList::default(),
         digests: Vec::new(),
     };
-    let min_pipelined_count = match has_successor {
-        true => MIN_URGENT_PIPELINED_REQUEST_COUNT,
-        false => MIN_PIPELINED_REQUEST_COUNT,
-    };
-    if requests.len() >= min_pipelined_count
-        && *HAS_SEVERAL_CORES
-        && let Some(result) = run_pipeline(&requests, admission, authority, buffers, &mut stage)
-    {
-        return result;
-    }
     let mut chunk = Chunk::default();
     for inputs in requests.chunks(CHUNK_LENGTH) {
         chunk.apply_rules(inputs, admission, authority, buffers);
@@ -119,57 +83,7 @@ pub(super) fn execute_requests(
     Ok(())
 }
 
-/// Returns `None`, without any effect, if no thread can be started.
-fn run_pipeline<'a>(
-    requests: &[RequestInput<'a>],
-    admission: &mut Admission<'_>,
-    authority: &mut dyn Authority,
-    buffers: &mut RequestBuffers,
-    stage: &mut CheckStage<'_, '_>,
-) -> Option<Result<(), ExecutionError>> {
-    thread::scope(|scope| {
-        let (full_sender, full_receiver) = mpsc::channel::<Chunk<'a>>();
-        // The chunks return, so that this thread reuses their buffers.
-        let (used_sender, used_receiver) = mpsc::channel();
-        let check_chunks = move || {
-            for chunk in full_receiver {
-                stage.check_chunk(&chunk)?;
-                drop(used_sender.send(chunk));
-            }
-            Ok(())
-        };
-        let builder = thread::Builder::new().name("monitor".into());
-        let checker = builder.spawn_scoped(scope, check_chunks).ok()?;
-        let chunk_length = PIPELINED_CHUNK_LENGTH.min(requests.len() / MIN_PIPELINED_CHUNK_COUNT);
-        for inputs in requests.chunks(chunk_length) {
-            let mut chunk: Chunk<'a> = used_receiver.try_recv().unwrap_or_default();
-            buffers.recycle_chunk(&mut chunk);
-            chunk.apply_rules(inputs, admission, authority, buffers);
-            if full_sender.send(chunk).is_err() {
-                break;
-            }
-        }
-        drop(full_sender);
-        (used_receiver.iter()).for_each(|mut chunk| buffers.recycle_chunk(&mut chunk));
-        Some((checker.join()).unwrap_or_else(|payload| resume_unwind(payload)))
-    })
-}
-
 impl<'a> Chunk<'a> {
-    /// Prefetches what the steps after `step` read of this chunk, which another core may have written.
-    #[inline(always)]
-    fn prefetch_contents(&self, step: usize) {
-        prefetch_item(&self.requests, step + 2 * CONTENTS_PREFETCH_DISTANCE);
-        prefetch_item(&self.replies, step + 2 * CONTENTS_PREFETCH_DISTANCE);
-        let index = step + CONTENTS_PREFETCH_DISTANCE;
-        if let (Some((_, request)), Some(reply)) =
-            (self.requests.get(index), self.replies.get(index))
-        {
-            prefetch_value(request.get_path());
-            prefetch_value(reply.authority.as_slice());
-        }
-    }
-
     /// Fills this empty chunk with `inputs`, and the replies of the rules.
     fn apply_rules(
         &mut self,
@@ -185,7 +99,6 @@ impl<'a> Chunk<'a> {
         for &(train, input_index, input) in
             table.iter_prefetched(inputs.iter(), |it| it.2.header.device)
         {
-            prefetch_spare(&buffers.paths);
             if let Some(request) = admission
                 .version
                 .decode_request(input.payload, &mut buffers.paths)
@@ -207,7 +120,6 @@ impl<'a> Chunk<'a> {
                 let ((train, request), (.., timestamp_ms)) =
                     (&self.requests[index], self.inputs[index]);
                 let buffer = buffers.authorities.pop().unwrap_or_default();
-                prefetch_spare(&buffers.authorities);
                 (self.replies).push(authority.apply_request_with_buffer(
                     *train,
                     timestamp_ms,
@@ -232,7 +144,6 @@ impl CheckStage<'_, '_> {
         self.digests.clear();
         Input::compute_digests(inputs, &mut self.hash_list, &mut self.digests);
         for step in 0..chunk.requests.len() + PREFETCH_LEVEL_COUNT {
-            chunk.prefetch_contents(step);
             const { assert!(PREFETCH_LEVEL_COUNT == 4) };
             self.prefetch_request(chunk, step, 0);
             self.prefetch_request(chunk, step, 1);

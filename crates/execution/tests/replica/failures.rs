@@ -200,7 +200,7 @@ fn list_critical_inputs() -> [Input; 4] {
     ]
 }
 
-/// The monitor checks a batch of this many requests on another thread, if there are several cores.
+/// A batch of this many requests passes the rules and the monitor in many chunks.
 #[test]
 fn large_batch_is_answered_unless_one_request_fails() {
     const TRAIN_COUNT: u32 = 2_000;

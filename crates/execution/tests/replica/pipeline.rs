@@ -1,6 +1,6 @@
 //! What keeps a request cheap: its state is prefetched between other requests, and its buffers are reused.
 
-use crate::driver::{Replica, get_tables};
+use crate::driver::Replica;
 use crate::inputs::*;
 use crate::keys::build_line;
 use std::sync::{Arc, Mutex};
@@ -9,7 +9,6 @@ use vumara_authority::{
     HeldBlock, PREFETCH_LEVEL_COUNT, Recovery, Report, Request, SensorState, Snapshot, Succession,
     SwitchReply, SwitchReport, SwitchReportHeader, TrainId, TrainReply,
 };
-use vumara_consensus::ExecutionEvent;
 use vumara_execution::Implementation;
 use vumara_protocol::{DeviceRoster, Input, get_layout_tag};
 
@@ -142,25 +141,4 @@ fn requests_are_prefetched_a_few_at_a_time_and_allocate_no_reply() {
         );
         assert_eq!(calls.allocation_count, 0, "{name}");
     }
-}
-
-/// With several cores, a batch of this size uses a second thread only if it has a successor.
-#[test]
-fn waiting_successor_changes_neither_the_answers_nor_the_state() {
-    let results = [false, true].map(|has_successor| {
-        let (mut replica, moves) = start_replica(get_tables());
-        let batch = replica.create_batch(moves);
-        let mut job = replica.executor.begin_batch(batch, true).unwrap();
-        job.announce_successor(has_successor);
-        replica.executor.finish_batch(job.run());
-        let output = replica.executor.poll(0);
-        let Some(ExecutionEvent::Executed { result, .. }) = output.events.pop() else {
-            panic!("has_successor={has_successor}: the batch has failed");
-        };
-        (
-            result.unwrap(),
-            output.checkpoint_jobs.remove(0).run().unwrap(),
-        )
-    });
-    assert_eq!(results[0], results[1]);
 }
