@@ -1,5 +1,7 @@
 # A pipeline for large batches, and the capacity
 
+*[The monitor's thread was later removed](serial-threads.md#what-failed).*
+
 ## Problem
 
 With notifications, one core carried 13 to 16x instead of `b7aab04`'s 14 to 21x, and `32x:pause` waited for seconds. [Occupations](occupations.md) removed a quarter of the requests, and it still waited 6 s.
