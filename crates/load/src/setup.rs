@@ -17,6 +17,9 @@ pub(crate) const REQUEST_PERIOD_US: u64 = 2_000_000;
 /// A connection set with this many inputs per second coalesces its writes.
 const COALESCING_INPUT_RATE: f64 = 1000.0;
 const COALESCING_INTERVAL_US: u64 = 4_000;
+/// The shortest interval between sends, and between reads, of a generator that needs over a quarter of
+/// the cores. It saves a tenth of the CPU time, and adds 0.5 ms to the mean wait.
+const BUSY_POLL_INTERVAL_US: u64 = 500;
 /// The CPU time of one periodic input, and of writing to and reading from a set's 7 connections.
 /// Both include the releases and repetitions that the trains' motion adds.
 const INPUT_COST_S: f64 = 4e-6;
@@ -35,6 +38,7 @@ pub(crate) struct Sizing {
     pub(crate) thread_count: usize,
     pub(crate) process_count: usize,
     pub(crate) send_interval_us: u64,
+    pub(crate) min_poll_interval_us: u64,
 }
 
 impl Sizing {
@@ -66,6 +70,7 @@ impl Sizing {
         let core_load = (input_rate * INPUT_COST_S + exchange_rate * EXCHANGE_COST_S) / share_count;
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let thread_count = ((core_load / TARGET_UTILIZATION).ceil() as usize).min(core_count / 2);
+        let is_busy = 4.0 * core_load > core_count as f64;
         // Regions differ in size, so a process is planned to use 70% of its limit.
         let set_count = count_sets(config, train_count, sensor_count, clusters.len()) as f64;
         let socket_count = set_count * REPLICA_COUNT as f64 / share_count;
@@ -77,6 +82,7 @@ impl Sizing {
             thread_count: thread_count.next_multiple_of(process_count),
             process_count,
             send_interval_us,
+            min_poll_interval_us: BUSY_POLL_INTERVAL_US * u64::from(is_busy),
         }
     }
 }
@@ -129,6 +135,7 @@ pub(crate) struct Setup {
     pub(crate) network: Option<Arc<NetworkSetup>>,
     pub(crate) plan: Arc<Plan>,
     pub(crate) send_interval_us: u64,
+    pub(crate) min_poll_interval_us: u64,
     /// Over all shares.
     pub(crate) region_count: usize,
     /// By area: the regions among which its dispatchers are spread.
@@ -244,7 +251,6 @@ impl Setup {
                 open_file_limit,
             });
         }
-        let send_interval_us = sizing.send_interval_us;
         Ok((
             Self {
                 config,
@@ -253,7 +259,8 @@ impl Setup {
                 controllers,
                 network,
                 plan,
-                send_interval_us,
+                send_interval_us: sizing.send_interval_us,
+                min_poll_interval_us: sizing.min_poll_interval_us,
                 region_count,
                 dispatching_regions,
             },

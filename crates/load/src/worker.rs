@@ -19,9 +19,6 @@ use crate::{LoadError, Traffic};
 const COMMAND_POLL_INTERVAL_US: Micros = 20_000;
 /// How often sockets are read within one send interval.
 const READS_PER_SEND: Micros = 6;
-/// The shortest interval between sends, and between reads. A thread that wakes for each packet takes
-/// a tenth more CPU time, and the kernel moves it to the core of the packet's sender.
-const MIN_INTERVAL_US: Micros = 500;
 
 fn read_thread_cpu_us() -> Micros {
     let time = clock_gettime(ClockId::ThreadCPUTime);
@@ -60,8 +57,9 @@ impl Worker {
         send_response(Response::Done);
         let mut drain_deadline = None;
         let mut next_send_us = 0;
-        let send_interval_us = self.setup.send_interval_us.max(MIN_INTERVAL_US);
-        let read_interval_us = (send_interval_us / READS_PER_SEND).max(MIN_INTERVAL_US);
+        let min_interval_us = self.setup.min_poll_interval_us;
+        let send_interval_us = self.setup.send_interval_us.max(min_interval_us);
+        let read_interval_us = (send_interval_us / READS_PER_SEND).max(min_interval_us);
         let mut train_traffic = Traffic::default();
         let (mut initial_cpu_us, mut cpu_us) = (None, 0);
         loop {

@@ -150,8 +150,8 @@ mod tests {
     }
 
     #[test]
-    fn direct_connections_are_read_often_enough_for_a_short_last_poll() {
-        let (poll_count, late_count) = run_polls(4_600, 35, 1_800);
+    fn busy_connections_are_read_often_enough_for_a_short_last_poll() {
+        let (poll_count, late_count) = run_polls(256, 35, 1_800);
         assert!((200..=300).contains(&poll_count), "poll_count={poll_count}");
         assert_eq!(late_count, 0);
     }

@@ -39,6 +39,9 @@ const MAX_UNAUTHENTICATED_UNSENT_BYTES: u32 = 8 << 10;
 const MAX_INTERCEPTED_BYTES: usize = 16 << 20;
 /// The most accepted connections in the read queue, which bounds what they add to each turn.
 const MAX_OPENING_COUNT: usize = 256;
+/// A thread with more connections ignores the listings. Its longer pauses would merge few reads, and
+/// add 0.5 ms to the median wait.
+const MAX_GATEWAY_COUNT: usize = 256;
 /// Large enough that one poll returns every ready connection, which [`Turn::Open`] relies on.
 const MAX_EVENT_COUNT: usize = 65_536;
 
@@ -244,17 +247,16 @@ impl DeviceThread {
     fn pause_polling(&mut self, polled_at: Micros) {
         let min_interval = self.shared.poll_interval.as_micros() as Micros;
         let read_interval = self.shared.flow.read_status(polled_at).read_interval;
+        let is_direct = self.mailbox.connection_count.load(Ordering::Relaxed) > MAX_GATEWAY_COUNT;
         let mut earliest_poll = None;
         loop {
             let mut queued = self.mailbox.answers.lock();
-            let poll = match self.mailbox.has_requests() {
-                true => self.schedule.plan_poll(Listing::default(), min_interval, 0),
-                false => {
-                    let listing = self.shared.flow.read_listing();
-                    self.schedule
-                        .plan_poll(listing, min_interval, read_interval)
-                }
+            let (listing, read_interval) = match self.mailbox.has_requests() {
+                true => (Listing::default(), 0),
+                false if is_direct => (Listing::default(), read_interval),
+                false => (self.shared.flow.read_listing(), read_interval),
             };
+            let poll = (self.schedule).plan_poll(listing, min_interval, read_interval);
             // A listing that has passed meanwhile does not postpone the poll.
             let poll = *earliest_poll.insert(poll.min(earliest_poll.unwrap_or(poll)));
             let now = self.shared.clock.read_micros();
