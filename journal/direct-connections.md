@@ -63,7 +63,8 @@ Keeping a suspected connection until its replacement works, instead of for 3 s, 
 | The same in 12 areas | Not run: long-distance routes join the trains of one generator thread, whose 84 sockets each exceed 20,000 files from 1,000 trains on. A replica's part is that of 2 areas. |
 
 The longest wait is in the second in which the paused replicas return. They catch up and take 27,600 new connections on the cores that the other 5 and the generator need.
-Before reports were held, a dedicated machine gave 255 ms in that second, and 75 to 121 ms before it.
+On a dedicated machine, the longest waits were 179, 251 and 223 ms before reports were held, and 135, 157 and 176 ms afterwards, with other changes. **So the target is missed in 2 runs of 3.**
+In that second, reports wait up to 100 ms longer than requests. A possible cause is that device threads have a lower priority than the generator's. Five runs at equal priority were too noisy to tell.
 
 ## The load generator through gateways
 
