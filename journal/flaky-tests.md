@@ -44,3 +44,8 @@ In that run, `one_thread_serves_many_trains_*` and `opposing_trains_share_single
 
 `a_saved_audit_log_is_only_extended` failed once, because the update from an earlier copy of the log was accepted. By reading, that copy had only the first segment, which ends after one batch
 and was already complete, so it was no shorter than the saved one. The test now copies the log after the second segment has begun.
+
+## A log line before an upgrade
+
+`test_a_train_keeps_its_session_and_permission_through_an_upgrade` timed out once at a load average of 300. Its logs showed that all 7 replicas had upgraded. Two had executed the next program before their
+logging thread wrote the line for which the test waited. It now waits for a line of the next program.

@@ -151,4 +151,4 @@ def test_a_train_keeps_its_session_and_permission_through_an_upgrade(tmp_path):
         assert earlier.verify_proofs(config)
         # The answer needs only 5 replicas.
         log_file = cluster.directory / "replica-0.log"
-        client.wait_until(lambda: "starting another release" in log_file.read_text(), TIMEOUT_S)
+        client.wait_until(lambda: "directory is converted" in log_file.read_text(), TIMEOUT_S)
