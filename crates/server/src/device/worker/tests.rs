@@ -116,6 +116,8 @@ impl Fixture {
         devices: &[TcpStream],
         get_receiver: impl FnOnce(&mut Self) -> TcpStream,
     ) -> usize {
+        // An earlier event would put its connection first.
+        self.thread.run_round().unwrap();
         for mut device in devices {
             device.write_all(&PING_FRAME).unwrap();
         }
@@ -144,11 +146,12 @@ fn hello_does_not_overtake_earlier_bytes_of_established_connections() {
 #[test]
 fn train_does_not_wait_for_all_gateways() {
     let mut fixture = Fixture::new();
-    let mut devices = fixture.connect_groups(2);
     let train = fixture.connect_trains(2 * CONNECTION_COUNT..2 * CONNECTION_COUNT + 1);
+    let mut devices = fixture.connect_groups(2);
     devices.push(train.try_clone().unwrap());
     let ping_count = fixture.count_read_pings(&devices, |_| train);
-    assert!(ping_count < devices.len() / 2, "ping_count={ping_count}");
+    let expected = 1..devices.len() / 2;
+    assert!(expected.contains(&ping_count), "ping_count={ping_count}");
 }
 
 #[test]
