@@ -20,7 +20,7 @@ HELLO_FRAME = encode_frame(
 )
 
 
-def measure_connection_time_ms(partition_ms, handshake_ms):
+def measure_connection_time_ms(partition_ms, handshake_ms, max_socket_count=6):
     """Return how long after the partition the connection is ready.
 
     An attempt during the partition never gets a Hello. Any other gets it after `handshake_ms`.
@@ -32,11 +32,12 @@ def measure_connection_time_ms(partition_ms, handshake_ms):
         cluster = dataclasses.replace(CLUSTER, replicas=(replica,))
         connection = Connection(cluster, 0, selector, lambda *_: None, lambda _: None, RoundTrips())
         stack.callback(connection.close)
+        connection.has_concurrent_attempts = max_socket_count > 1
         client_sockets, server_sockets_by_time = set(), {}
         for now_ms in range(0, partition_ms + 10_000, STEP_MS):
             connection.write_output(now_ms)
             open_sockets = {key.fileobj for key in selector.get_map().values()}
-            assert len(open_sockets) <= 6
+            assert len(open_sockets) <= max_socket_count
             if open_sockets - client_sockets:
                 client_sockets |= open_sockets
                 accepted = stack.enter_context(listener.accept()[0])
@@ -53,6 +54,11 @@ def measure_connection_time_ms(partition_ms, handshake_ms):
                 assert len(selector.get_map()) == 1
                 return now_ms - partition_ms
     pytest.fail(f"no connection with partition_ms={partition_ms} and handshake_ms={handshake_ms}")
+
+
+@pytest.mark.parametrize("handshake_ms", [20, 4_000])
+def test_single_attempt_connects_after_a_partition(handshake_ms):
+    assert measure_connection_time_ms(12_000, handshake_ms, 1) <= 5_000 + handshake_ms
 
 
 @pytest.mark.parametrize("partition_ms", [100, 3_000, 30_020, 30_400, 33_000])

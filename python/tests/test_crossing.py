@@ -8,6 +8,7 @@ from mock_replicas import ManualClock, certify_input, create_context, derive_key
 from vumara.area_train import AreaTrain
 from vumara.borsh import decode_value, encode_value
 from vumara.crossing import Planner
+from vumara.device import PROBE_SESSION
 from vumara.movement import (
     RECALL_HOLDER,
     Accepted,
@@ -395,3 +396,12 @@ def test_stopped_block_prevents_only_a_stretch_with_a_part_in_another_area(scrip
     script.accept_request(0, is_stopped=True)
     script.planner.request_path(PATH, [mark])
     assert script.get_requests() == expected
+
+
+def test_process_that_one_area_has_fenced_opens_no_session_in_another():
+    script = Script(((0,), None))
+    probe, mismatch = script.trains[0]._start_probe(), SessionOutcome.SESSION_MISMATCH
+    certify_input(script.trains[0], sent=probe, outcome=mismatch, session=2)
+    script.planner.request_path(PATH[:1], [0])
+    certify_input(script.trains[1], outcome=mismatch, session=1)
+    assert script.trains[1].pending.input.session == PROBE_SESSION

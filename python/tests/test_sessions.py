@@ -13,6 +13,8 @@ from mock_replicas import (
 )
 
 from vumara import Dispatcher, Sensor, SensorState, commands
+from vumara.device import PROBE_SESSION
+from vumara.voter import Voter
 from vumara.wire import CHANGED_FLAG, SessionOutcome
 
 
@@ -111,3 +113,55 @@ def test_repeated_occupied_is_sent_after_a_takeover(generation, is_observed_firs
     certify_input(sensor, session=1 if generation else 3)
     assert not sensor.is_idle
     assert get_pending_input(sensor).value == SensorState.OCCUPIED | CHANGED_FLAG
+
+
+def begin_epoch(device, epoch, ancestors):
+    kept_heights = tuple((ancestor, 1) for ancestor in ancestors)
+    device.begin_epoch(dataclasses.replace(CLUSTER, epoch=epoch, kept_heights=kept_heights))
+    # The mock replicas sign only for the epoch of `CLUSTER`.
+    device.pending.voter = Voter(CLUSTER, device.keys, device.pending.input)
+
+
+def refuse_open(device, session):
+    """Return whether `device` opens again, with the number of the refusal."""
+    device.pending.voter = Voter(CLUSTER, device.keys, device.pending.input)
+    refused = device.pending
+    certify_input(device, outcome=SessionOutcome.SESSION_MISMATCH, session=session)
+    return device.pending is not refused and device.pending.input.session == session
+
+
+def open_dispatcher(session):
+    dispatcher = Dispatcher(create_context(ManualClock()), derive_keys(6))
+    assert refuse_open(dispatcher, session - 1)
+    certify_input(dispatcher, session=session)
+    return dispatcher
+
+
+def test_process_that_knows_of_a_takeover_opens_no_session_that_a_recovery_has_lost():
+    dispatcher = open_dispatcher(3)
+    probe = dispatcher._start_probe()
+    certify_input(dispatcher, sent=probe, outcome=SessionOutcome.SESSION_MISMATCH, session=4)
+    begin_epoch(dispatcher, 2, [1])
+    assert get_pending_input(dispatcher).session == PROBE_SESSION
+    assert not any(refuse_open(dispatcher, session) for session in (0, 2, 3))
+
+
+@pytest.mark.parametrize(
+    ("ancestors", "session", "expected"),
+    [([1, 2], 3, True), ([1, 2], 4, False), ([1], 5, True), ([1], 6, False)],
+)
+def test_own_sessions_of_earlier_epochs_are_no_takeover(ancestors, session, expected):
+    """Epoch 2 has lost 3 of 5 sessions, and the answer to the open there is lost."""
+    dispatcher = open_dispatcher(5)
+    begin_epoch(dispatcher, 2, [1])
+    assert refuse_open(dispatcher, 2)
+    begin_epoch(dispatcher, 3, ancestors)
+    assert refuse_open(dispatcher, session) == expected
+
+
+@pytest.mark.parametrize(("session", "expected"), [(6, True), (7, False)])
+def test_unanswered_first_open_of_an_epoch_is_no_takeover_in_the_next(session, expected):
+    dispatcher = open_dispatcher(5)
+    begin_epoch(dispatcher, 2, [1])
+    begin_epoch(dispatcher, 3, [1, 2])
+    assert refuse_open(dispatcher, session) == expected

@@ -65,6 +65,8 @@ MAX_ATTEMPT_RANK = 5
 
 So attempts last from 2 to 32 intervals, and some suit any handshake of up to 4.8 s.
 """
+SINGLE_ATTEMPT_MS = OVERDUE_MS << MAX_ATTEMPT_RANK
+"""How long the only attempt of a connection without `has_concurrent_attempts` lasts."""
 READ_SIZE = 16_384
 """Bounds the work that one replica can cause before the other six are read."""
 MAX_ANSWER_CREDIT = 4_096
@@ -153,6 +155,8 @@ class Connection:
         self._attempts: dict[int, socket.socket] = {}
         self._attempt_times_ms: dict[socket.socket, int] = {}
         self._attempt_count = 0
+        self.has_concurrent_attempts = True
+        """Otherwise it needs one descriptor while it dials, and returns later after an outage."""
         self._connect_at_ms: int | None = None
         self._round_trips = round_trips
         self._shortest_round_trip_ms = MAX_ROUND_TRIP_MS
@@ -498,6 +502,14 @@ class Connection:
         self._attempt_count += 1
         # Handshakes would keep a congested link full. An outage does not lengthen the queue.
         self._connect_at_ms = now_ms + OVERDUE_MS + self._round_trips.queue_ms
+        if not self.has_concurrent_attempts:
+            attempts = sorted(self._attempts.values(), key=self._attempt_times_ms.__getitem__)
+            if attempts and now_ms < self._attempt_times_ms[attempts[-1]] + SINGLE_ATTEMPT_MS:
+                attempts.pop()
+            for attempt in attempts:
+                self._discard_socket(attempt, "no Hello before the attempt was replaced")
+            if self._attempts:
+                return
         if rank in self._attempts:
             self._discard_socket(self._attempts[rank], "no Hello before the attempt was replaced")
         address = self._cluster.replicas[self.replica].address

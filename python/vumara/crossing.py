@@ -215,7 +215,11 @@ class Planner:
         self, path: Sequence[NetworkSegment], marks: Collection[int], is_moving: bool
     ) -> None:
         self.path, self._marks, self._is_moving = tuple(path), frozenset(marks), is_moving
+        is_fenced = any(area.train.is_fenced for area in self._areas.values())
         for area in self._areas.values():
+            # A late first open would fence the process that has taken over elsewhere.
+            if is_fenced and area.train.reply is None and not area.train.is_fenced:
+                area.train.fence_session()
             area.deferred_registration = None
         borders = [pair for pair in pairwise(path) if pair[0][0] != pair[1][0]]
         for index, segment in reversed([each for pair in borders for each in pair]):

@@ -20,6 +20,8 @@ EARLIEST_SESSION = (0, 1)
 """The key generation and the number of the session that no other can precede."""
 CONTINUATION_PREFIX = 0xC047
 """The top 16 bits of the nonce with which a train's open names the session that it continues."""
+FENCED_MARGIN = -(2**32)
+"""Every session exceeds that of an open by more than this."""
 DELAYED_OPEN_MARGIN = 1
 """A delayed open of an earlier process raises the number of the session by at most this."""
 MAX_SUPERSEDED_COUNT = 8
@@ -80,6 +82,8 @@ class Device(ABC):
         # By how much the cluster's session may exceed the one in an open without having fenced it.
         # `None` if the open names a guess.
         self._session_margin: int | None = None
+        # The highest session that this process can have had in the epochs that it has left.
+        self._earlier_max_session: int | None = None
         self._sequence = 0
         # The newest payload, and whether it waits for the session to open.
         self._payload = b""
@@ -145,6 +149,7 @@ class Device(ABC):
             raise ConfigError(f"the keys belong to device={keys.device}, not {self.keys.device}")
         is_unanswered = self._is_deferred or (self.is_open and self.pending is not None)
         self.keys, self._file_keys, self._session = keys, keys, 0
+        self._earlier_max_session = None
         self.reopen_session()
         self._is_deferred |= is_unanswered and self._INPUT_KIND is InputKind.REQUEST
 
@@ -169,14 +174,40 @@ class Device(ABC):
 
         A process that another one has fenced stays fenced.
         """
+        ancestors, left_epoch = [epoch for epoch, _ in cluster.kept_heights], self.cluster.epoch
+        is_discarded = (
+            left_epoch > min(ancestors, default=left_epoch) and left_epoch not in ancestors
+        )
         self.cluster, self.keys, self._own_session = cluster, self._file_keys, None
         self._handle_session_end()
         if self.is_open:
             self._is_deferred |= self.pending is not None
-            # No delayed open reaches the new epoch.
-            self._session_margin = 0
-        if not self.is_revoked:
-            self._send_open()
+        if self.is_revoked:
+            return
+        if self._is_taken_over and self._session_margin is not None:
+            self.fence_session()
+            return
+        # An unanswered open may have succeeded. No delayed one reaches the new epoch.
+        max_session = None
+        if self._session_margin is not None:
+            max_session = self._session + (0 if self.is_open else max(self._session_margin, 1))
+        earlier = self._earlier_max_session
+        self._earlier_max_session = max({earlier, max_session} - {None}, default=None)
+        if is_discarded and max_session is not None:
+            max_session = None if earlier is None else self._earlier_max_session
+        self._session_margin = None if max_session is None else max_session - self._session
+        self._send_open()
+
+    @property
+    def is_fenced(self) -> bool:
+        """Whether another process has the session, and this one is not opening another."""
+        return self._is_taken_over and (self.is_open or self._session_margin == FENCED_MARGIN)
+
+    def fence_session(self) -> None:
+        """Wait for ever on an open that cannot succeed, as after a takeover."""
+        self._session, self._session_margin = PROBE_SESSION, FENCED_MARGIN
+        self._is_taken_over = True
+        self._send_open()
 
     def _retry_layout(self) -> None:
         """Act on the repetition of a layout's change that a recovery has lost."""
@@ -347,6 +378,7 @@ class Device(ABC):
         answer = certificate.answer
         if self._is_fenced(answer):
             answered.voter = Voter(self.cluster, self.keys, answered.input)
+            self._is_taken_over = True
             self._handle_session_end()
             return
         self.pending = None

@@ -40,6 +40,11 @@ class _AreaClient(Client):
             else None
         )
 
+    def limit_attempts(self, is_limited: bool) -> None:
+        """Set whether each replica is dialled with only one socket at a time."""
+        for connection in self._connections:
+            connection.has_concurrent_attempts = not is_limited
+
     def load_stop(self, train: int) -> bool:
         """Return whether the area was stopping `train` when an earlier process ended."""
         self._stop_file = find_stop_file(self.cluster, self.cluster.compute_device(1, train))
@@ -208,6 +213,10 @@ class NetworkTrain:
         needed_areas = {area for area, _ in self._planner.path}
         if not self._has_requested:
             needed_areas.update(self._trains)
+        for area, train in self._trains.items():
+            # Many unreachable areas would otherwise take the descriptors of those that it needs.
+            is_urgent = area in needed_areas or self._planner.find_stop_to_store(area)
+            self._clients[area].limit_attempts(train.reply is None and not is_urgent)
         needed_areas |= {
             area for area, train in self._trains.items() if train.is_involved or train.is_waiting
         }

@@ -55,8 +55,13 @@ enum NumberSource {
     Guess,
     /// An answer. A delayed open of an earlier process may still raise the number by one.
     Answer,
-    /// The client's session in the previous epoch. No delayed open reaches the new one.
-    PreviousEpoch,
+    /// The client's session in an earlier epoch. No delayed open reaches the new one, so a number above
+    /// `max_number` is another process's.
+    EarlierEpoch {
+        max_number: u32,
+    },
+    /// Another process has taken over, so the open is a probe.
+    Fenced,
 }
 
 /// The parts of a client that every device writes to.
@@ -71,6 +76,8 @@ pub(crate) struct Outbox {
     pub(crate) heights: CertifiedHeights,
     pub(crate) layout: StatedLayout,
     pub(crate) parameters: Parameters,
+    /// The newest adopted epoch does not continue the one that the client has left for it.
+    pub(crate) is_left_epoch_discarded: bool,
 }
 
 /// Limits the session probes of one client.
@@ -134,6 +141,8 @@ pub(crate) struct Session<T> {
     last_sent_us: Micros,
     number: u32,
     number_source: NumberSource,
+    /// The highest number that this client can have had in the epochs that it has left.
+    earlier_max_number: Option<u32>,
     /// Each replica's hint of the current number, while the open names a guess that no hint gave.
     hints: Option<Vec<(ReplicaId, u32)>>,
     sequence: u32,
@@ -172,6 +181,7 @@ impl<T: Tally> Session<T> {
             last_sent_us: 0,
             number: guess_session_number(handle),
             number_source: NumberSource::Guess,
+            earlier_max_number: None,
             hints: None,
             sequence: 0,
             handle,
@@ -233,7 +243,7 @@ impl<T: Tally> Session<T> {
     pub(crate) fn replace_keys(&mut self, now: Micros, keys: DeviceKeys, outbox: &mut Outbox) {
         self.keys = keys.into();
         (self.number, self.sequence) = (guess_session_number(self.handle), 0);
-        self.number_source = NumberSource::Guess;
+        (self.number_source, self.earlier_max_number) = (NumberSource::Guess, None);
         self.outstanding.clear();
         self.send_open(now, outbox);
     }
@@ -244,11 +254,39 @@ impl<T: Tally> Session<T> {
         self.keys.confirmed = ReplicaMask::default();
         self.outstanding.clear();
         (self.own_session, self.sequence) = (None, 0);
-        match self.status {
-            SessionStatus::Closed | SessionStatus::KeysRevoked => return,
-            SessionStatus::Open => self.number_source = NumberSource::PreviousEpoch,
-            SessionStatus::Opening | SessionStatus::LayoutMismatch => {}
-        }
+        // An unanswered open may have succeeded.
+        let next_number = self.number.saturating_add(1);
+        let max_number = match (self.status, self.number_source) {
+            (SessionStatus::Closed | SessionStatus::KeysRevoked, _) => return,
+            (_, NumberSource::Guess) => return self.send_open(now, outbox),
+            _ if self.is_taken_over => return self.fence(now, outbox),
+            (SessionStatus::Open, _) => self.number,
+            (_, NumberSource::EarlierEpoch { max_number }) => max_number.max(next_number),
+            _ => next_number,
+        };
+        self.number_source = match (outbox.is_left_epoch_discarded, self.earlier_max_number) {
+            (false, _) => NumberSource::EarlierEpoch { max_number },
+            (true, Some(earlier)) => NumberSource::EarlierEpoch {
+                max_number: max_number.max(earlier),
+            },
+            (true, None) => NumberSource::Guess,
+        };
+        self.earlier_max_number = self.earlier_max_number.max(Some(max_number));
+        self.send_open(now, outbox);
+    }
+
+    /// Returns whether another process has the session, and this one is not opening another.
+    pub(crate) fn is_fenced(&self) -> bool {
+        self.is_taken_over
+            && (self.status == SessionStatus::Open
+                || matches!(self.number_source, NumberSource::Fenced))
+    }
+
+    /// Waits for ever on an open that cannot succeed, as after a takeover.
+    pub(crate) fn fence(&mut self, now: Micros, outbox: &mut Outbox) {
+        (self.number, self.number_source) = (PROBE_SESSION, NumberSource::Fenced);
+        self.is_taken_over = true;
+        self.outstanding.clear();
         self.send_open(now, outbox);
     }
 
@@ -574,9 +612,11 @@ impl<T: Tally> Session<T> {
             && match self.number_source {
                 NumberSource::Guess => false,
                 NumberSource::Answer => session_number.saturating_sub(self.number) > 1,
-                NumberSource::PreviousEpoch => session_number > self.number,
+                NumberSource::EarlierEpoch { max_number } => session_number > max_number,
+                NumberSource::Fenced => true,
             };
         if is_fenced {
+            self.is_taken_over = true;
             let entry = &mut self.outstanding[index];
             entry.tally = T::from(&entry.input);
         }

@@ -16,7 +16,7 @@ use vumara_authority::{
 use vumara_change::{Amendment, Link, ReplicaAddresses, SignedLink};
 use vumara_client::{
     Client, ConnectionError, DeviceHandle, Endpoint, Event, GroupId, LinkStore, NetworkClient,
-    NetworkRequest, SessionStatus,
+    NetworkRequest, SessionStatus, TrainHandle,
 };
 use vumara_config::{ClusterConfig, ReplicaEntry};
 use vumara_layout::{Area, AreaId, Layout, Network};
@@ -251,6 +251,91 @@ fn a_fenced_process_stays_fenced_and_one_whose_session_was_lost_opens_another() 
         refuse_last_open(&mut mock, Outcome::SessionMismatch, recovered_session);
         mock.run_for(6_000 * MS);
         assert_eq!(mock.get_last_input().header.session, expected_session);
+    }
+}
+
+/// Begins `epoch`, which continues the `ancestors`.
+fn recover_from_ancestors(mock: &mut MockCluster, epoch: u32, ancestors: &[u32]) {
+    let mut config = create_config(mock, epoch, 0);
+    let create_ancestor = |&epoch| Ancestor {
+        epoch,
+        height: 0,
+        time_ms: 0,
+        digest: None,
+    };
+    config.inheritance.as_mut().unwrap().ancestors =
+        ancestors.iter().map(create_ancestor).collect();
+    recover_cluster(mock, &config);
+}
+
+/// Returns whether the device opens again after its open is refused with `session`.
+fn is_open_repeated(mock: &mut MockCluster, session: u32) -> bool {
+    let refused = mock.get_last_input();
+    refuse_last_open(mock, Outcome::SessionMismatch, session);
+    let input = mock.get_last_input();
+    input != refused && input.header.session == session
+}
+
+/// Returns a cluster with a train whose session is the fifth.
+fn open_fifth_session() -> (MockCluster, TrainHandle) {
+    let mut mock = MockCluster::new();
+    let keys = derive_keys(ROSTER.sensor_count, 0);
+    let train = mock.client.add_train(GroupId(0), keys).unwrap();
+    mock.client
+        .open_session(mock.now, DeviceHandle::Train(train));
+    mock.run_for(0);
+    mock.state_session(4);
+    mock.answer_last_input(&create_description(&[]));
+    (mock, train)
+}
+
+/// Lets the unanswered request of a train cause a probe, which shows the later `session`.
+fn show_takeover(mock: &mut MockCluster, session: u32) {
+    let is_probe = |it: &&Input| it.header.session == u32::MAX;
+    mock.inputs = Default::default();
+    mock.run_for(6_000 * MS);
+    let probe = mock.inputs[6].iter().rfind(is_probe).unwrap();
+    let answer = Answer {
+        outcome: Outcome::SessionMismatch,
+        session,
+        ..create_answer(probe, Vec::new())
+    };
+    mock.send_answer(&[4, 5, 6], &answer);
+}
+
+#[test]
+fn a_process_that_knows_of_a_takeover_opens_no_session_that_a_recovery_has_lost() {
+    let (mut mock, train) = open_fifth_session();
+    let request = Request::Move {
+        path: Vec::new(),
+        marks: 0,
+    };
+    mock.client.send_request(mock.now, train, &request).unwrap();
+    show_takeover(&mut mock, 6);
+    recover_default_cluster(&mut mock);
+    assert_eq!(mock.get_last_input().header.session, u32::MAX);
+    assert!(!is_open_repeated(&mut mock, 4));
+}
+
+#[test]
+fn own_sessions_of_earlier_epochs_are_no_takeover() {
+    // The second epoch may have lost 3 sessions, and the answer to the open there is lost.
+    let both = [EPOCH, NEW_EPOCH];
+    for (is_lossy, ancestors, max_session) in
+        [(false, &both[..], 6), (true, &both, 3), (true, &[EPOCH], 5)]
+    {
+        for session in [max_session, max_session + 1] {
+            let (mut mock, _) = open_fifth_session();
+            recover_from_ancestors(&mut mock, NEW_EPOCH, &[EPOCH]);
+            assert!(!is_lossy || is_open_repeated(&mut mock, 2));
+            recover_from_ancestors(&mut mock, NEW_EPOCH + 1, ancestors);
+            let is_repeated = is_open_repeated(&mut mock, session);
+            assert_eq!(
+                is_repeated,
+                session == max_session,
+                "ancestors={ancestors:?}, session={session}"
+            );
+        }
     }
 }
 
@@ -588,6 +673,24 @@ fn train_that_restarts_in_a_cut_off_epoch_releases_its_block_in_the_recovered_on
         is_recovered_block_released(&[]),
         "the restarted train keeps its block in the recovered epoch"
     );
+}
+
+#[test]
+fn a_process_that_one_area_has_fenced_opens_no_session_in_another() {
+    let mut network = MockNetwork::new();
+    let group = network.client.add_group();
+    let keys = [0, 1].map(|area| (AreaId(area), derive_keys(ROSTER.sensor_count, 0)));
+    let train = (network.client.add_train(network.now, group, keys.into())).unwrap();
+    network.drive_area(0, |mock| {
+        mock.state_session(0);
+        mock.answer_last_input(&create_description(&[0]));
+    });
+    let path = vec![(AreaId(0), SegmentId(0)).into()];
+    let request = NetworkRequest::Move { path, marks: 1 };
+    (network.client.send_request(network.now, train, &request)).unwrap();
+    network.drive_area(0, |mock| show_takeover(mock, 2));
+    (network.client.send_request(network.now, train, &request)).unwrap();
+    assert!(!network.drive_area(1, |mock| is_open_repeated(mock, 1)));
 }
 
 #[test]

@@ -5,13 +5,28 @@ use vumara_crossing::AreaPermission;
 use vumara_protocol::DeviceId;
 
 use super::Client;
-use crate::{DeviceHandle, GroupId, Micros, Ticket, TrainHandle};
+use crate::{DeviceHandle, GroupId, Micros, SessionStatus, Ticket, TrainHandle};
 
 impl Client {
     pub(crate) fn is_dispatcher_taken_over(&self, dispatcher: crate::DispatcherHandle) -> bool {
         self.dispatchers[dispatcher.0 as usize]
             .session
             .is_taken_over
+    }
+
+    pub(crate) fn is_train_fenced(&self, train: TrainHandle) -> bool {
+        self.trains[train.0 as usize].session.is_fenced()
+    }
+
+    /// Keeps `train` from opening a session, if it has never had one.
+    pub(crate) fn fence_first_open(&mut self, now: Micros, train: TrainHandle) {
+        let train = &mut self.trains[train.0 as usize];
+        if train.session.status == SessionStatus::Opening
+            && train.permission.reply.is_none()
+            && !train.session.is_fenced()
+        {
+            train.session.fence(now, &mut self.outbox);
+        }
     }
 
     pub(crate) fn has_device(&self, device: DeviceId) -> bool {

@@ -132,6 +132,10 @@ impl Client {
 
     /// The replicas send the inherited links again, since a recovery can change or lose any link.
     fn begin_epoch(&mut self, now: Micros, config: &ClusterConfig) {
+        let ancestors = (config.inheritance.iter()).flat_map(|it| &it.ancestors);
+        let (mut epochs, left_epoch) = (ancestors.map(|it| it.epoch), self.cluster.epoch);
+        self.outbox.is_left_epoch_discarded =
+            epochs.clone().any(|it| it < left_epoch) && epochs.all(|it| it != left_epoch);
         self.cluster = config.to_cluster();
         self.checker = SignatureChecker::new(self.cluster.clone());
         (self.link, self.signed_links) = (None, Vec::new());

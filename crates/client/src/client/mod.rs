@@ -169,6 +169,7 @@ impl Client {
                 heights: CertifiedHeights::new(parameters),
                 layout: StatedLayout::new(layout_digest),
                 parameters: *parameters,
+                is_left_epoch_discarded: false,
             },
             next_resend_sweep_us: 0,
             height_probed_us: 0,

@@ -67,8 +67,15 @@ impl NetworkTrain {
     /// Must precede the requests that follow from one that the application makes at `now`.
     pub(super) fn record_request(&mut self, now: Micros, areas: &mut [AreaClient]) {
         self.has_requested = true;
+        let is_fenced = (0..).map(AreaId).zip(&*areas).any(|(area, it)| {
+            (self.find_handle(area)).is_some_and(|handle| it.client.is_train_fenced(handle))
+        });
         for (area, AreaClient { client, .. }) in (0..).map(AreaId).zip(areas) {
             if let Some(handle) = self.find_handle(area) {
+                // A late first open would fence the process that has taken over elsewhere.
+                if is_fenced {
+                    client.fence_first_open(now, handle);
+                }
                 client.record_network_request(now, handle);
             }
         }
