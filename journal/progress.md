@@ -78,7 +78,8 @@ A start on thin links was saturated by repairs, since all 6 peers sent the same 
 | Resets of it | Each peer | One between complete windows, after a failure at the limit | |
 | Echo deadline and lead of sets | Ranked | Two thirds of the quorum's bound, to Δ | One heartbeat |
 | Tick start T, tick clock | Ranked | The open ticks | Halves per heartbeat |
-| Interval I | One liar lowers it by a nonce or by coming and going, and raises it by distance | 2 to 32 ms; 9 ms by distance | 192 ticks |
+| Interval I | One liar lowers it by a nonce, and raises it by distance or a [stated need](starved-replicas.md) | 2 to 32 ms; 9 ms by distance; 128 ms in the first second of an outage | 192 ticks; about 2 s |
+| End of the second round | One liar that claims to be starved, if 5 echoes notarize under 4 sets | 250 ms later; once per 2 s if its echo does not help | At once |
 | Ticks started early | One peer that has just returned, after a stall or a short tick | 128 at once, 8 a second | At once |
 | Sets requeued for an abstention | One peer, after a stall or a short tick | Once per tick | At once |
 | Open ticks | The third highest live heartbeat | 32 above a tick that a correct replica has applied | |

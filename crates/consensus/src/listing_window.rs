@@ -248,6 +248,16 @@ mod tests {
     }
 
     #[test]
+    fn sets_that_wait_only_for_other_ballots_take_no_room() {
+        let mut window = ListingWindow::default();
+        window.record_listed(0, 1, 10 * MILLISECOND, MIN_WINDOW);
+        assert_eq!(window.compute_room(TARGET_LATENCY), Some(0));
+        window.record_blocked_ticks(50 * MILLISECOND, 1..2);
+        window.record_blocked_ticks(TARGET_LATENCY, 2..2);
+        assert_eq!(window.compute_room(TARGET_LATENCY), None);
+    }
+
+    #[test]
     fn overload_reaches_any_capacity_at_the_target_latency() {
         for capacity in [1_000, 5_000, 40_000] {
             let (throughput, latency) = run_overloaded(capacity);

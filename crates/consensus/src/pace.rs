@@ -7,9 +7,10 @@
 //! - By default the minimum is 2 ms. It applies while a replica is starting and for 192 ticks
 //!   afterwards, from a key's replacement until 2,048 ticks after it counts, and
 //!   while an upgrade is scheduled.
-//! - Otherwise, if an input was listed or ordered in the last 3 s, the interval is 4/5 of the round
-//!   trip to a quorum, from 8 to 16 ms. It is at least 1 ms per 10,000 inputs a second in the
-//!   replica's sets, up to 24 ms. Reads of the device sockets are that less 8 ms apart.
+//! - Otherwise, if an input was listed or ordered in the last 3 s, the interval is 8 ms. On a slow
+//!   machine it is 8 times the time that a tick takes there, up to 4/5 of the round trip to a quorum,
+//!   and 16 ms. It is at least 1 ms per 10,000 inputs a second in the replica's sets, up to
+//!   24 ms. Reads of the device sockets are that less 8 ms apart.
 //! - An idle cluster has an interval of 32 ms.
 //!
 //! The pace is at most a 64th of the checkpoint interval, and changes over 100 to 1,000 ms so that
@@ -25,6 +26,10 @@ const REPAIR_TICKS: u64 = MAX_LEAD_TICKS + WINDOW_TICKS;
 const ROUND_TRIP_PERCENT: Micros = 80;
 /// Distance lengthens the configured interval by at most this factor.
 const MAX_DISTANCE_FACTOR: Micros = 2;
+/// It does so only until ordering is busy for an eighth of the time. Below that, latency is worth more.
+const TICK_COST_FACTOR: Micros = 8;
+/// The cost of a tick is averaged over about this many.
+const TICK_COST_WEIGHT: Micros = 64;
 
 #[derive(Debug)]
 pub(crate) struct Pace {
@@ -37,6 +42,10 @@ pub(crate) struct Pace {
     pub(crate) load_interval: Micros,
     /// The median round trip to the fourth nearest peer.
     pub(crate) round_trip: Micros,
+    /// For how long the driver has been busy since the last set, if it reports that.
+    busy_time: Option<Micros>,
+    /// The mean of that per set.
+    tick_cost: Option<Micros>,
 }
 
 impl Pace {
@@ -47,11 +56,27 @@ impl Pace {
             last_fast_tick: 0,
             load_interval: 0,
             round_trip: 0,
+            busy_time: None,
+            tick_cost: None,
         }
     }
 
     pub(crate) fn record_input(&mut self, now: Micros) {
         self.input_at = now;
+    }
+
+    pub(crate) fn record_busy_time(&mut self, duration: Micros) {
+        *self.busy_time.get_or_insert(0) += duration;
+    }
+
+    /// Records that this replica has sent a set.
+    pub(crate) fn record_set(&mut self) {
+        if let Some(busy_time) = self.busy_time.take() {
+            // A pause or a start must not count for long.
+            let sample = busy_time.min(self.settings.tick_interval_us);
+            let mean = self.tick_cost.unwrap_or(sample);
+            self.tick_cost = Some((mean * (TICK_COST_WEIGHT - 1) + sample) / TICK_COST_WEIGHT);
+        }
     }
 
     /// Records that a replica is starting at `tick`. Its predecessor may have been a liar.
@@ -76,6 +101,10 @@ impl Pace {
         } else if applied_tick >= self.last_fast_tick {
             let interval = settings.tick_interval_us;
             (self.round_trip * ROUND_TRIP_PERCENT / 100)
+                .min(
+                    self.tick_cost
+                        .map_or(Micros::MAX, |cost| TICK_COST_FACTOR * cost),
+                )
                 .clamp(interval, MAX_DISTANCE_FACTOR * interval)
                 .max(self.load_interval)
         } else {
@@ -100,6 +129,15 @@ mod tests {
         pace.record_start(10);
         assert_eq!(pace.choose_interval(0, 9 + REPAIR_TICKS), 2_000);
         assert_eq!(pace.choose_interval(0, 10 + REPAIR_TICKS), 8_000);
+    }
+
+    #[test]
+    fn distance_lengthens_the_interval_up_to_twofold() {
+        let mut pace = Pace::new(Settings::default(), 0);
+        for (round_trip, expected) in [(200, 8_000), (15_000, 12_000), (150_000, 16_000)] {
+            pace.round_trip = round_trip;
+            assert_eq!(pace.choose_interval(0, 0), expected);
+        }
     }
 
     #[test]

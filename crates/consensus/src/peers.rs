@@ -59,6 +59,8 @@ pub(crate) struct Peer {
     /// The third highest of `round_trips`, so that a stall counts only if it recurs.
     high_round_trip: Micros,
     ignored_until: Micros,
+    /// Until then no tick waits for its late echo.
+    pub(crate) awaited_from: Micros,
     pub(crate) violation_count: u64,
     pub(crate) excluded_set_count: u64,
     /// They let the peer find out after a restart that its disk is old.
@@ -184,6 +186,7 @@ impl Peers {
             round_trip: 0,
             high_round_trip: 0,
             ignored_until: 0,
+            awaited_from: 0,
             violation_count: 0,
             excluded_set_count: 0,
             recent_statements: RecentStatements::default(),
@@ -231,8 +234,16 @@ impl Peers {
 
     /// Returns by replica how late its echoes may be for lack of processor time, or 0 unless it votes.
     pub(crate) fn list_echo_delays(&self, now: Micros) -> [Micros; REPLICA_COUNT] {
-        self.peers.each_ref().map(|peer| {
-            let heartbeat = (peer.get_heartbeat(now)).filter(|(_, it)| it.restart_nonce.is_none());
+        // After an outage, sets lack echoes for other reasons, and inputs have already waited.
+        let returned: ReplicaMask = (self.iter_ids())
+            .filter(|id| now < self[*id].heard_since + SECOND)
+            .collect();
+        std::array::from_fn(|index| {
+            let peer = &self.peers[index];
+            let is_awaited =
+                now >= peer.awaited_from && returned.iter().all(|id| id.index() == index);
+            let heartbeat = (peer.get_heartbeat(now))
+                .filter(|(_, it)| is_awaited && it.restart_nonce.is_none());
             let wake_delay = heartbeat.map_or(0, |(_, it)| Micros::from(it.wake_delay_us));
             (ECHO_DELAY_FACTOR * wake_delay).min(MAX_ECHO_DELAY)
         })

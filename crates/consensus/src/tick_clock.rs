@@ -158,9 +158,8 @@ impl TickClock {
         tick.is_multiple_of((EMPTY_BATCH_INTERVAL / self.interval).next_power_of_two())
     }
 
-    /// Records that a tick was applied after `latency`, at a median `round_trip` to a quorum.
-    pub(crate) fn record_latency(&mut self, now: Micros, latency: Micros, round_trip: Micros) {
-        (self.starvation).record_tick(now, latency, self.interval, round_trip);
+    pub(crate) fn record_latency(&mut self, latency: Micros) {
+        self.starvation.record_latency(latency);
         let sample = latency.min(TICKS_IN_FLIGHT * MAX_TICK_INTERVAL);
         self.latency = (self.latency * (LATENCY_WEIGHT - 1) + sample) / LATENCY_WEIGHT;
     }
@@ -219,7 +218,6 @@ impl TickClock {
     /// midpoint of the clocks. Those readings are one hop old, so with
     /// whole steps any jump of the clocks would return after every hop, and never decay.
     pub(crate) fn synchronize(&mut self, now: Micros, peers: &Peers, quorum_round_trip: Micros) {
-        self.starvation.record_needs(now, peers);
         self.min_latency = quorum_round_trip * 3 / 2;
         let longest_round_trip = peers.compute_longest_round_trip(now);
         // A faulty peer can claim a new distance at any time, and a sudden rise of the interval skews the clocks.

@@ -88,6 +88,8 @@ pub const MAX_LATE_BOUND: Micros = VOTE_LIFETIME * 3 / 4;
 pub const ECHO_DELAY_FACTOR: Micros = 16;
 /// But at most this long, a quarter of the deadline, since a liar can claim to be that peer.
 pub const MAX_ECHO_DELAY: Micros = 250 * MILLISECOND;
+/// After such a wait in vain, no tick waits for that peer for this long, so a liar delays an input only once.
+pub const ECHO_DELAY_PAUSE: Micros = 2 * SECOND;
 
 /// A peer without a heartbeat for this long is left out of the clock and the hop bound. It exceeds
 /// the time slices and disk stalls of a busy machine, and leaves most of the deadline.

@@ -130,6 +130,7 @@ impl OrderingThread {
                 archived_height = self.release_archived_batches(now);
                 self.publish_status(node_time, &mut violation_counts)?;
             }
+            (self.node).record_busy_time(now.elapsed().as_micros() as Micros);
             deadline = self.clock.limit_deadline(
                 self.links.get_deadline(now),
                 self.node.next_deadline().min(tick_deadline),

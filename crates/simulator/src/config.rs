@@ -36,6 +36,8 @@ pub struct Config {
     pub processor_slowdowns: [u64; REPLICA_COUNT],
     /// A replica's threads share one processor, which also authenticates [`crate::Fault::Load`].
     pub has_single_core: bool,
+    /// Whether the pace learns the processor time of a tick. Otherwise it is that of a slow machine.
+    pub reports_busy_time: bool,
     /// The longest wait that [`crate::Check::Deadline`] accepts.
     pub deadline_us: Micros,
     /// Exempts reports from the deadline, for a load above the capacity.
@@ -76,6 +78,7 @@ impl Default for Config {
             processor_slowdowns: [1; _],
             extra_sync_us: [0; _],
             has_single_core: false,
+            reports_busy_time: false,
             deadline_us: SECOND,
             is_overloaded: false,
             sync_us: 500,
@@ -121,6 +124,7 @@ impl Config {
             processor_slowdowns: [1; _],
             extra_sync_us: [0; _],
             has_single_core: false,
+            reports_busy_time: false,
             deadline_us: SECOND,
             is_overloaded: false,
             sync_us: choose(&[300, 1_000, 3_000]),

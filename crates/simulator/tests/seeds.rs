@@ -230,14 +230,14 @@ fn seed_with_a_skipped_report_after_an_outage_keeps_the_deadline() {
     assert_eq!(run_seed(5_000_040_903).violations, []);
 }
 
-/// A sensor waits 4 s beside a replica that is 150 ms away, 2 slow disks and 2 liars. The cause is not traced.
+/// A dispatcher waits over 2 s beside 2 liars, after a restart of a needed replica that is 150 ms away.
 #[test]
 #[should_panic(expected = "check: Deadline")]
 fn seed_with_liars_beside_unequal_replicas_keeps_the_stated_bound() {
-    assert_eq!(run_seed(10_000_002_059).violations, []);
+    assert_eq!(run_seed(10_000_000_316).violations, []);
 }
 
-/// A dispatcher waits 1.1 s after partitions beside twins and slow execution. The cause is not traced.
+/// An input waits over 1 s after partitions beside twins and slow execution. The cause is not traced.
 #[test]
 #[should_panic(expected = "check: Deadline")]
 fn seed_with_a_late_command_after_a_partition_keeps_the_deadline() {

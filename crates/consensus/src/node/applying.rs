@@ -113,8 +113,7 @@ impl Node {
             self.elapsed_clock.record_applied_set(set);
         }
         if let Some(started_at) = tick.started_at {
-            self.clock
-                .record_latency(now, now.saturating_sub(started_at), self.pace.round_trip);
+            self.clock.record_latency(now.saturating_sub(started_at));
         }
         self.cursors.split_tick_count += u64::from(tick.get_highest_ballot() > 2);
         self.cursors.applied_at = now;

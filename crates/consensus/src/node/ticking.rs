@@ -6,8 +6,9 @@ use crate::outbox::Deferred;
 use crate::ranking::{ReplicaList, find_third_highest};
 use crate::tick::{Context, Role, Tick};
 use crate::timing::{
-    ANSWER_TIMEOUT, HEARTBEAT_INTERVAL, MAX_EXECUTION_LAG, MAX_HEARTBEAT_INTERVAL, MAX_LISTING_LAG,
-    MAX_TICK_INTERVAL, SILENCE_TIMEOUT, TICKS_IN_FLIGHT, WINDOW_TICKS, compute_stall_timeout,
+    ANSWER_TIMEOUT, ECHO_DELAY_PAUSE, HEARTBEAT_INTERVAL, MAX_EXECUTION_LAG,
+    MAX_HEARTBEAT_INTERVAL, MAX_LISTING_LAG, MAX_TICK_INTERVAL, SILENCE_TIMEOUT, TICKS_IN_FLIGHT,
+    WINDOW_TICKS, compute_stall_timeout,
 };
 use crate::{Action, LogRecord, Micros, RelayCommand};
 use std::sync::Arc;
@@ -59,6 +60,7 @@ impl Node {
                 .record_wait(now, self.participation.get_max_open_tick());
         }
         self.lister.window.sync_duration = self.syncs.duration;
+        self.clock.starvation.sync_duration = self.syncs.duration;
     }
 
     /// Returns how long the next tick to apply has been running.
@@ -210,9 +212,17 @@ impl Node {
         if waiting_time >= MIN_OUTAGE_DURATION {
             (self.lister.set_sizes).record_outage(self.identity.cluster.roster.device_count());
         }
+        (self.clock.starvation).update_estimates(
+            now,
+            waiting_time,
+            self.pace.round_trip,
+            &self.peers,
+        );
         self.pace.load_interval = self.lister.saturation.compute_load_interval();
         self.clock.paced_interval = (self.pace.choose_interval(now, applied_tick))
             .max(self.lister.saturation.compute_min_interval());
+        self.clock.starvation.is_overloaded =
+            self.lister.throttle.is_active || self.clock.queued_batch_count >= TICKS_IN_FLIGHT / 2;
         self.clock.is_saturated = self.lister.saturation.is_saturated();
     }
 
@@ -329,6 +339,7 @@ impl Node {
                     false => PackedInputs::default(),
                 },
             });
+            self.pace.record_set();
             if set.get_input_count() > 0 {
                 self.pace.record_input(now);
             }
@@ -349,9 +360,13 @@ impl Node {
             set_sizes: self.lister.set_sizes,
             nearest_peers: live,
             voting_peers: self.peers.find_voters(now),
-            echo_delays: self.peers.list_echo_delays(now),
+            echo_delays: match self.clock.starvation.has_applied_tick {
+                true => self.peers.list_echo_delays(now),
+                false => Default::default(),
+            },
             outbox: &mut self.outbox,
             forgers: ReplicaMask::default(),
+            unhelpful_peers: ReplicaMask::default(),
             deadline: Micros::MAX,
         };
         self.ticks.advance_due_ticks(now, |number, tick| {
@@ -366,8 +381,13 @@ impl Node {
             tick.advance(&mut context);
             std::mem::replace(&mut context.deadline, Micros::MAX)
         });
-        for forger in context.forgers.iter() {
+        let (forgers, unhelpful_peers) = (context.forgers, context.unhelpful_peers);
+        for forger in forgers.iter() {
             self.record_violation(now, forger, "an invalid signature");
+        }
+        for peer in unhelpful_peers.iter() {
+            self.peers[peer].awaited_from = now + ECHO_DELAY_PAUSE;
+            (self.ticks).wake_ticks(self.ledger.get_applied_tick() + 1..=u64::MAX);
         }
     }
 

@@ -16,6 +16,8 @@
 mod intents;
 mod repair;
 mod sets;
+#[cfg(test)]
+mod starved_echo_tests;
 mod statements;
 mod summary;
 mod voting;
@@ -65,6 +67,8 @@ pub(crate) struct Context<'a> {
     pub(crate) outbox: &'a mut Outbox,
     /// Collects the peers that sent invalid signatures.
     pub(crate) forgers: ReplicaMask,
+    /// Collects the starved peers whose echoes were awaited in vain.
+    pub(crate) unhelpful_peers: ReplicaMask,
     /// Collects the time of the tick's next timeout.
     pub(crate) deadline: Micros,
 }
@@ -118,6 +122,8 @@ pub(crate) struct Tick {
     echo_quorum_at: Option<(Micros, Micros)>,
     /// Whether a peer has abstained, which can leave any number of sets without a notarization.
     has_abstention: bool,
+    /// The starved peers whose echoes this replica has waited for.
+    awaited_peers: ReplicaMask,
     /// Since when this replica has not waited for the echo of a starved one.
     needed_echoes_at: Option<Micros>,
     /// The end of the second round, by the hop bound of the last step.
@@ -139,6 +145,7 @@ impl Tick {
             echo_senders: ReplicaMask::default(),
             echo_quorum_at: None,
             has_abstention: false,
+            awaited_peers: ReplicaMask::default(),
             needed_echoes_at: None,
             acceptance_deadline: None,
             voted_at: 0,
@@ -281,24 +288,41 @@ impl Tick {
         self.forward_decisions(context);
     }
 
-    /// On a timely network, the 5 correct sets are notarized in the second round. If 5 echoes notarize
-    /// under 4 sets, liars may have sent 2 of them, and every set then needs the echo of a starved replica.
     fn update_acceptance_deadline(&mut self, context: &mut Context<'_>) {
         let Some((start, quorum_at)) = self.echo_quorum_at else {
             return;
         };
-        let end = self.needed_echoes_at.unwrap_or_else(|| {
-            let accepted = ReplicaId::all().filter(|owner| self.statements.is_accepted(*owner));
-            let may_need_echo = accepted.count() < NOTARIZATION_QUORUM
-                && !self.has_abstention
-                && context.role == Role::Participant;
-            let missing = (self.echo_senders.complement().iter()).filter(|_| may_need_echo);
-            let delay = missing.map(|peer| context.echo_delays[peer.index()]).max();
-            context.now.max(quorum_at + delay.unwrap_or(0))
-        });
-        self.needed_echoes_at = context.is_due(end).then_some(end);
+        let end = (self.needed_echoes_at)
+            .unwrap_or_else(|| self.await_starved_echoes(context, quorum_at));
         self.acceptance_deadline =
             Some((start + 2 * context.hop_bound).max(end + context.hop_bound / 4));
+    }
+
+    /// On a timely network, the 5 correct sets are notarized in the second round. If 5 echoes notarize
+    /// under 4 sets, liars may have sent 2 of them, and every set then needs the echo of a starved replica.
+    /// Returns when the wait for that ends, or has ended.
+    fn await_starved_echoes(&mut self, context: &mut Context<'_>, quorum_at: Micros) -> Micros {
+        let accepted = ReplicaId::all().filter(|owner| self.statements.is_accepted(*owner));
+        if accepted.count() < NOTARIZATION_QUORUM
+            && !self.has_abstention
+            && context.role == Role::Participant
+        {
+            let get_end = |peer: ReplicaId| quorum_at + context.echo_delays[peer.index()];
+            let missing = self.echo_senders.complement().iter();
+            let awaited: ReplicaMask = missing
+                .filter(|peer| get_end(*peer) > context.now)
+                .collect();
+            if let Some(end) = awaited.iter().map(get_end).max() {
+                self.awaited_peers = self.awaited_peers.union(awaited);
+                context.deadline = context.deadline.min(end);
+                return end;
+            }
+            // The hop bound allows a shorter wait anyway.
+            if context.now > quorum_at + 2 * context.hop_bound {
+                context.unhelpful_peers = context.unhelpful_peers.union(self.awaited_peers);
+            }
+        }
+        *self.needed_echoes_at.insert(context.now)
     }
 
     fn send_echo(&mut self, context: &mut Context<'_>) {

@@ -180,6 +180,9 @@ impl Process {
         } else {
             world.reserve_processor(host, Thread::Ordering, world.scale_cost(cost_ns))
         };
+        if world.config.reports_busy_time {
+            thread.node.record_busy_time(cost_us);
+        }
         if cost_us >= SILENCE_TIMEOUT {
             tracing::debug!(cost_us, "long poll");
         }

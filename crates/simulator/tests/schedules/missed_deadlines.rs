@@ -147,7 +147,7 @@ fn new_sessions_after_a_partition_keep_the_deadline_beside_2_liars_on_a_national
 #[test]
 #[should_panic(expected = "the deadline is missed")]
 fn new_sessions_keep_the_deadline_on_limited_disks() {
-    assert_deadline_is_kept((0..60).map(open_sessions_on_limited_disks));
+    assert_deadline_is_kept((100..400).map(open_sessions_on_limited_disks));
 }
 
 fn open_sessions_on_limited_disks(seed: u64) -> Cluster {

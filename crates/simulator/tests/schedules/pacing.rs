@@ -78,6 +78,37 @@ fn burst_after_an_idle_period_keeps_the_bound_beside_2_liars() {
 }
 
 #[test]
+fn distance_lengthens_the_ticks_only_on_slow_machines() {
+    for (processor_percent, expected_ms) in [(100, 8), (600, 16)] {
+        let mut cluster = Cluster::start(Config {
+            processor_percent,
+            reports_busy_time: true,
+            ..create_site_config(20, &[])
+        });
+        cluster.run_for_ms(3_000);
+        let interval_us = cluster.get_status(A).tick_interval_us;
+        assert!(
+            interval_us.abs_diff(expected_ms * MILLISECOND) < 500,
+            "interval_us={interval_us}"
+        );
+        cluster.finish();
+    }
+}
+
+/// A slow one of the others is then needed.
+#[test]
+fn crash_of_2_replicas_does_not_shorten_the_ticks() {
+    let mut cluster = start_cluster(Profile::FourSites);
+    cluster.run_for_ms(1_000);
+    cluster.stop_replicas(&[X, Y]);
+    let first_tick = cluster.get_status(A).tick;
+    cluster.run_for_ms(1_000);
+    let tick_count = cluster.get_status(A).tick - first_tick;
+    assert!(tick_count <= 1_000 / 15, "tick_count={tick_count}");
+    cluster.finish();
+}
+
+#[test]
 fn replica_rejoins_an_idle_cluster_at_the_minimum_interval() {
     let mut cluster = start_cluster(Profile::OneSite);
     let faults = wait_until_idle(&mut cluster);

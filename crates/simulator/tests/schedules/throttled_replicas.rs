@@ -1,7 +1,7 @@
 //! A needed replica whose host withholds most of its processor time.
 
 use crate::support::*;
-use vumara_adversary::peer::{HeartbeatLies, PeerFault, Strategy};
+use vumara_adversary::peer::{HeartbeatLies, Obstruction, PeerFault, Strategy};
 use vumara_simulator::{Config, Fault, MILLISECOND, Throttle};
 
 /// The sensors of 1x. Its trains count as further ones, by their cost.
@@ -16,7 +16,7 @@ struct Case {
     load_factor: u64,
     is_synchronized: bool,
     /// Otherwise X and Y crash.
-    strategy: Option<Strategy>,
+    attack: Option<PeerFault>,
     period_us: u64,
     running_percent: u64,
 }
@@ -43,9 +43,9 @@ fn measure_waits(case: Case) -> Vec<u64> {
     };
     let mut waits_ms = Vec::new();
     for period_index in 0..7 {
-        match (period_index, case.strategy) {
+        match (period_index, case.attack) {
             (1, _) => cluster.simulation.throttle_replica(E, throttle),
-            (2, Some(strategy)) => _ = cluster.begin_attack(&[X, Y], PeerFault::Adaptive(strategy)),
+            (2, Some(fault)) => _ = cluster.begin_attack(&[X, Y], fault),
             (2, None) => _ = cluster.stop_replicas(&[X, Y]),
             _ => {}
         }
@@ -65,7 +65,7 @@ const CRASH: Case = Case {
     seed: 1,
     load_factor: 1,
     is_synchronized: false,
-    strategy: None,
+    attack: None,
     period_us: 20 * MILLISECOND,
     running_percent: 12,
 };
@@ -73,7 +73,7 @@ const CRASH: Case = Case {
 const ATTACK: Case = Case {
     load_factor: 2,
     is_synchronized: true,
-    strategy: Some(Strategy::BEST_KNOWN),
+    attack: Some(PeerFault::Adaptive(Strategy::BEST_KNOWN)),
     running_percent: 25,
     ..CRASH
 };
@@ -98,6 +98,19 @@ fn synchronized_load_keeps_the_deadline_beside_2_liars_and_a_quarter_of_a_core()
     check_waits(ATTACK, 1_000);
 }
 
+/// Each burst is 4 times the smallest listing window. Only the first one finds that window.
+#[test]
+fn repeated_bursts_beside_2_liars_wait_under_400_ms() {
+    let waits_ms = measure_waits(Case {
+        running_percent: 100,
+        ..ATTACK
+    });
+    assert!(
+        waits_ms[1..].iter().all(|wait_ms| *wait_ms <= 400),
+        "waits_ms={waits_ms:?}"
+    );
+}
+
 /// X and Y claim to be near and fast, so that no ranked value shows E.
 #[test]
 fn liars_cannot_hide_a_replica_with_a_quarter_of_a_core() {
@@ -107,9 +120,17 @@ fn liars_cannot_hide_a_replica_with_a_quarter_of_a_core() {
         hop_bound_us: Some(0),
         ..HeartbeatLies::NONE
     };
-    let strategy = Some(Strategy {
+    let attack = Some(PeerFault::Adaptive(Strategy {
         heartbeats,
         ..Strategy::BEST_KNOWN
-    });
-    check_waits(Case { strategy, ..ATTACK }, 1_000);
+    }));
+    check_waits(Case { attack, ..ATTACK }, 1_000);
+}
+
+/// An abstention or a return ends the wait for the echo of E, since either can explain missing echoes.
+#[test]
+#[should_panic(expected = "waits_ms")]
+fn liars_that_abstain_keep_the_deadline_beside_an_eighth_of_a_core() {
+    let attack = Some(PeerFault::Obstruction(Some(Obstruction::Abstentions)));
+    check_waits(Case { attack, ..CRASH }, 1_000);
 }
