@@ -48,6 +48,7 @@ Its recordings were 32x, with 19% requests, and 12x with switch control.
 | | The same, ns of real time | 548 to 592; 592 to 641 | 523 to 563; 571 to 587 |
 | A checkpoint captures 8 bytes per block and flat paths, instead of cloning the monitor | Its pause at 32x, ms, with `tables` and `relations` | 15, 27, 49; 12, 13, 15 | 7, 8, 10; 11, 21, 23 |
 
+Together, execution on one core went from 983, 1,173, 1,154 and 1,134 ns per input to 683, 763, 794 and 759, in one pair per implementation.
 The last row is within the noise, and the job still takes 160 to 220 ms. Single pauses of 100 to 350 ms remain. The one that was profiled was spent in first accesses to pages.
 
 **The ledger's batches are unchanged,** and a test compares them with a plain model. A payload has several valid encodings, so the table keeps the canonical one, and repacks a faulty owner's others.
@@ -73,7 +74,7 @@ One missed the deadline by 98 ms, and waited 898 ms without the patch.
 **Both targets are missed.** On a machine of its own, in 3 alternating runs, the longest wait at 44x fell from 872, 2,494 and 2,696 ms to 818, 624 and 855 ms. That compares 856320b6, which has the first and third
 rows above, with dc4a8f33, which has all but the removal of the monitor's thread, and also other work on ticks, devices and returns. The generator's own lag of 200 to 330 ms counts in these waits.
 
-No thread is full at 44x any more, but the machine is. A replica uses 2.6 cores, and the load generator 8.3. When the paused replicas return, all 7 run and 2 catch up. On the busy machine, execution then
+At 44x ordering is now about 40% busy and execution 60 to 80%, and the machine is nearly full. A replica uses 2.6 cores, and the load generator 8.3. When the paused replicas return, all 7 run and 2 catch up. On the busy machine, execution then
 fell 350 ms behind on the slowest replica, the window closed, and shed reports waited for their next period. A profile of the other replicas shows no new work at that time.
 The profile is flat: no function has 5% of a replica, and the pool and the device table take 4 to 5 and 3 cache misses per input at about the prefetched cost.
 
