@@ -19,7 +19,7 @@ counts from a trace of the ordering thread's system calls over 1 s. The machine 
 | Syncs | 1.0; 1.0 | 1.0; 1.0 | 1.0; 1.0 | 3.2; 2.7 |
 | Median wait, ms | 49; 49 | 53; 54 | 63; 63 | 129; 119 |
 
-The second build lacks link-time optimization, and has unrelated changes to the ledger and the device threads. Datagrams are counted from the lengths of the calls, which is a lower bound for large sets. The rate of ticks changed
+The second build also has unrelated changes to the ledger and the device threads. Datagrams are counted from the lengths of the calls, which is a lower bound for large sets. The rate of ticks changed
 during the runs with crashes, so their counts are about a tenth too low.
 
 Before, a profile put 43% of the ordering thread in the kernel, 17% in Ed25519, 15% in QUIC, its cipher and the link, and 6% each in agreement and allocation. It was otherwise flat. The thread sleeps
@@ -35,13 +35,11 @@ between packets, so most of its code and data are out of the caches: Ed25519 too
 | **Connections on the heap.** Each poll copied empty slots of several KiB for handshakes. | 0.8% of the profile. With ticks of 16 ms: 1,828, 1,914 and 2,007 to 1,785, 1,899 and 1,930 µs, which is within the noise |
 | **Yes votes and relays wait for outstanding echoes,** and repeated digests take one byte. These two were timed only together. | Attacked: 69 to 44 datagrams, 48 to 28 kB, 3.4 to 2.8 syncs, and 3,768 and 3,821 to 3,351 and 3,266 µs. The first alone: 163 to 128 yes votes in 128 simulated ticks |
 | **A relay leaves with the first vote** | Attacked: 43.5 and 44.9 to 38.7 and 40.8 datagrams |
-| **Fat link-time optimization, and one code generation unit** | The whole replica: 0.326 and 0.334 to 0.310 and 0.305 cores |
 
 Their costs:
 
 - The first loss after 30 s without one takes a retransmission. With 2 replicas crashed, the longest wait at 0.05% loss was 100 ms against 78, and at 0.5% it was 99 against 102, in one run each.
 - A process that verifies over 256 signatures of each replica holds 2.9 MiB of tables. A signature that is invalid, or valid only by the cofactor, costs both verifications.
-- A cold release build of `vumara` alone took 9 minutes on the loaded machine, against 6.5 for both programs. CI's tests use the development profile.
 
 ## What failed
 
@@ -57,10 +55,14 @@ These ran together, at one load.
 
 - **Sleeping to read several packets at once** saves no wake-up. One round's packets arrive over more than a millisecond, and the sleep's end is a wake-up itself.
 - **One packet per peer and tick** needs an interval of just over a hop, and adds the difference to two hops. A longer interval saves more for less latency, because it also saves signatures, syncs and answers.
+- **Fat link-time optimization with one code generation unit** lowered the whole replica from 0.326 and 0.334 to 0.310 and 0.305 cores. It is not enabled: that meets no further target, and building both
+  programs took 18 minutes of processor time, over 5 of them on one thread. `CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1` enables it.
 - **Large sets were expected to cost 30% of the ordering thread in packets.** At 44x, the kernel, QUIC and the cipher took 8%, and the ledger, the pool and packing 70%. Segmentation offload was already in use.
 - **Messages of 35 distinct echoes** were calculated to cost 2.5 times their charge. Two liars' messages, with four choices of signers and digests, took 27 to 62 µs each with their step in a loop, and are charged 99 to 131 µs. Nothing was changed.
 
 ## What stands in the way
+
+At full size, with the first changes and ticks of 16 ms, a replica of the smallest area took 0.17 to 0.27 cores, so **the target of 0.15 is missed.** Its ordering thread still took 2.2 ms per tick there, with twice the inputs in each.
 
 A tick has three rounds to 6 peers, so 18 packets are the floor without added latency. Of the ordering thread's remaining time, the kernel takes 17% to send them, 14% to wake for the peers' and 4% to read those. QUIC and its cipher take 14%, and signatures 13%.
 
