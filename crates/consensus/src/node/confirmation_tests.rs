@@ -7,7 +7,7 @@ use crate::test_support::{create_identities, deliver_reports, poll_challenge, st
 use crate::timing::{FIRST_TICK, HEARTBEAT_INTERVAL, PERIOD_TICKS, VOTE_LIFETIME, WINDOW_TICKS};
 use crate::{Action, HorizonRecord, LogRecord, Micros, Node};
 use std::sync::Arc;
-use vumara_protocol::{BatchId, Claim, Digest, REPLICA_COUNT, ReplicaMask, TickStatement};
+use vumara_protocol::{Batch, BatchId, Claim, Digest, REPLICA_COUNT, ReplicaMask, TickStatement};
 
 const LATER: Micros = 60 * VOTE_LIFETIME;
 
@@ -186,4 +186,20 @@ fn start_applies_the_ticks_that_the_log_shows_as_applied_without_any_peer() {
     assert_eq!(count_applied_ticks(&[64, 67]), 67);
     // The earlier process skipped the rest of the first period, whose decisions are unconfirmed.
     assert_eq!(count_applied_ticks(&[5, 67]), 5);
+}
+
+/// It may resume before it has applied the logged ticks again.
+#[test]
+fn replay_ends_with_the_newest_logged_batch_whichever_tick_is_applied() {
+    let batch = Batch::new(
+        BatchId::default(),
+        FIRST_TICK,
+        0,
+        Vec::new(),
+        Default::default(),
+    );
+    let mut node = start_node(vec![LogRecord::Batch(batch.into())]);
+    node.participation.rejoin_after(FIRST_TICK);
+    let _ = node.poll(0);
+    assert_eq!(node.cursors.min_reply_height, Some(1));
 }

@@ -436,7 +436,8 @@ impl Node {
         }
         // An answer tells devices and operators that this replica can replace another.
         if self.participation.is_admitted() && !self.lacks_vote_history() {
-            self.cursors.min_reply_height.get_or_insert(tip_height);
+            let height = self.pipeline.chain.get_highest().height;
+            self.cursors.min_reply_height.get_or_insert(height);
         }
     }
 
