@@ -24,7 +24,8 @@
 //!   overload lasts and receipts throttle the sensors. That keeps the queue at 100 to 500 ms, so only
 //!   devices that ignore receipts cause further shedding.
 //! - **Padding:** A set over 4 times the recent third largest, plus 1,024 inputs or 32 KB, is
-//!   echoed as absent. Correct owners stay within half of that factor, in inputs and in bytes.
+//!   echoed as absent. Correct owners stay within half of that factor, in inputs and in bytes, except
+//!   with the backlog of an outage.
 
 use crate::flow::{FlowStatus, MIN_BACKLOG_AGE, Throttle};
 use crate::ledger::AppliedTick;

@@ -23,7 +23,7 @@ pub struct Settings {
     /// The hop bound on links without delay. It should exceed the scheduling delays of correct replicas.
     pub min_hop_bound_us: Micros,
     /// A checkpoint follows the first period that ends in each such interval of batch time, and
-    /// comes after 4,096 ticks at the latest. It must be equal on all replicas.
+    /// comes after 4,096 ticks at the latest, or sooner under load. It must be equal on all replicas.
     pub checkpoint_interval_ms: u64,
     /// The rate at which each peer may fetch batches and snapshot chunks.
     pub serving_bytes_per_s: u64,

@@ -63,7 +63,7 @@ use vumara_protocol::{
 /// The most ticks between two checkpoints. Batch time stands still while ticks include under 5 sets.
 const MAX_CHECKPOINT_TICKS: u64 = 4_096;
 /// A checkpoint also follows this many inputs, or one per device if that is more. A start replays
-/// them in about 0.3 s, and they cost the running replica about 20 times as much as a snapshot.
+/// them in about 0.3 s. See `journal/return-under-load.md`.
 const MIN_CHECKPOINT_INPUT_COUNT: u64 = 500_000;
 /// Measures the checkpoint interval after batch time has fallen. Settings may differ among replicas.
 const NOMINAL_TICK_MS: u64 = 8;
