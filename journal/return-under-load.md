@@ -48,13 +48,13 @@ and 209,000 reports were shed. That was the extra period of the reports' waits.
 | A checkpoint follows one input per device, and at least 500,000. | The longest replay at 10x is about 140 batches instead of 420. | From about 2x on, checkpoints are more frequent: at 10x every 2.6 s, at 62 ms of a core and 12 MB each. |
 | The listing window starts at the inputs of 1 s. | With the five above, 4,404 ms became 1,364, and under 500 reports were shed. | A cluster that starts above its capacity can delay a request by that window once. |
 | The first set sorts the backlog by slot. | 1,120 against 1,173 ms, and 978 against 1,225, which is within the noise. | One sort |
-| A start applies the ticks that its log shows as applied while its links open. | Its first inputs were listed after 212 to 302 ms instead of 329 to 410, late in a period. | 9 bytes of log per batch, and a new kind of record |
+| A start applies the ticks that its log shows as applied while its links open. | The first inputs were listed after 212 to 302 ms in 3 runs, instead of 209 to 410 in 4. The gain grows with the position in the period. | 9 bytes of log per batch, and a new kind of record |
 | After an outage, a set may list a 32nd of the devices at once. | The backlog was listed after 612 to 833 ms instead of 1,240 to 1,339, in 3 runs each. | One latency, if fewer than 3 owners have a backlog |
 | A replay does not shrink the listing window, and batches from before the start are not decoded for the pool. | Not isolated | None |
 | Answers begin directly after the replay, and not behind the queued batches. | In one trace that had taken 170 ms. | None |
-| The choice of a snapshot uses the size of the batches, and does not wait for the first restore. | The fetch began 90 to 260 ms after ordering, instead of 400 to 530. | None |
+| The choice of a snapshot uses the size of the batches, and does not wait for the first restore. | The fetch began 90 to 260 ms after ordering, instead of 400 to 530. One run waited 930 ms for a newer checkpoint. | None |
 | Peers serve the interim certificates of large batches. | A period's batches came from 4 peers in 0.6 s, instead of from one in 1.5 s. | A third of the responses were duplicates. |
-| A late chunk lowers a peer's window by one, and no longer halves it. | About 60 MB/s instead of 35, once the batches had arrived | None measured |
+| A late chunk lowers a peer's window by one, and no longer halves it. | About 60 MB/s instead of 37 at the end of a transfer, which in the slower run still shared the links with batches | None measured |
 
 ## Wrong guesses and rejected options
 
