@@ -14,6 +14,10 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [input-voting](input-voting.md) †: how replicas know that an input came from its device.
 - [full-size-phases](full-size-phases.md): where the time goes on 84 machines, before and after each change.
 - [tick-pace](tick-pace.md): why the tick interval follows the load, and what a tick costs.
+- [tick-cost](tick-cost.md): packets, signatures and wake-ups per tick.
+- [starved-replicas](starved-replicas.md): the pace beside a needed replica that lacks processor time.
+- [serial-threads](serial-threads.md): ordering and execution at 44x, the ledger's thread, and why the monitor has none.
+- [return-under-load](return-under-load.md): a restart at 10x, and a catch-up at 20x.
 - [disk-writes](disk-writes.md): how the log and the archive shrank.
 - [resource-bounds](resource-bounds.md): what peers can make a replica store, hold and transfer, and the bound of each.
 - [rollback-and-forged-addresses](rollback-and-forged-addresses.md): why restoring all data directories forks the history, and what a host without a key can delay.
@@ -53,6 +57,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [client](client.md): one library for a single train and for a large gateway.
 - [handover](handover.md): the floor for passing a block to the next train, and what each notification gains.
 - [output-voting](output-voting.md): how each replica answers every input cheaply.
+- [direct-connections](direct-connections.md): the cost and the limit of trains on their own connections.
 - [gateway-frames](gateway-frames.md): fewer bytes per input for gateways.
 - [radio](radio.md): slow links, outages and overload at the device.
 - [flow-control](flow-control.md): receipts instead of resend timers, and outages of thin links.
