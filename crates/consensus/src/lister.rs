@@ -40,7 +40,7 @@ use crate::timing::{MAX_TICK_INTERVAL, TARGET_LATENCY, TICKS_IN_FLIGHT};
 use crate::{Limits, MAX_SET_INPUTS, Micros, SECOND, Settings};
 use vumara_protocol::{AGREEMENT_QUORUM, DeviceRoster, PackedInputs, ReplicaId};
 
-/// Outside an overload, 4 sets can so take a report of every sensor.
+/// Four sets of a burst can so take a report of every sensor.
 const BURST_SET_FACTOR: usize = 8;
 /// The rate at which a backlog drains is averaged over about this long.
 const DRAIN_AVERAGING_TIME: Micros = SECOND / 4;
@@ -65,6 +65,10 @@ pub(crate) struct Lister {
     queue_length: usize,
     /// By how many a second that has recently fallen.
     drained_per_s: i64,
+    /// A quarter above one report per device every 2 s.
+    max_normal_rate: u64,
+    /// The time with more arrivals than that, minus the time with fewer.
+    excess_duration: Micros,
     /// When the backlog of an overload was last too old to meet the deadline. Dropping it lets waits
     /// fall as soon as the load does, where draining it would need spare capacity.
     stale_at: Option<Micros>,
@@ -94,6 +98,8 @@ impl Lister {
             backlog_duration: 0,
             queue_length: 0,
             drained_per_s: 0,
+            max_normal_rate: u64::from(roster.device_count()) * 5 / 8,
+            excess_duration: 0,
             stale_at: None,
             shedding_end: 0,
             shed_count: 0,
@@ -149,6 +155,21 @@ impl Lister {
         self.shedding_end = self.shedding_end.max(time);
     }
 
+    /// Allows large sets for a burst. Under a lasting excess of load, they would only move the queue from the
+    /// pool to the links and to execution, where requests cannot pass. The next set covers `interval`.
+    fn choose_set_limit(&mut self, interval: Micros) {
+        let arrived_count = self.pool.count_arrived().saturating_sub(self.queue_length) as u64;
+        self.excess_duration = match arrived_count * SECOND > self.max_normal_rate * interval {
+            true => (self.excess_duration + interval).min(2 * TARGET_LATENCY),
+            false => self.excess_duration.saturating_sub(interval),
+        };
+        self.pool.set_limit_factor =
+            match self.throttle.is_active || self.excess_duration >= TARGET_LATENCY {
+                true => self.tick_interval.div_ceil(MAX_TICK_INTERVAL) as usize,
+                false => BURST_SET_FACTOR,
+            };
+    }
+
     /// Returns the inputs of this replica's set for `tick`.
     pub(crate) fn list_inputs(
         &mut self,
@@ -163,12 +184,8 @@ impl Lister {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.listed_at, now));
         (self.listed_tick, self.tick_interval) = (tick, interval);
         self.pool.set_tick_interval(interval);
-        // Large sets make the queues of saturated links oscillate.
-        self.pool.set_limit_factor = match self.throttle.is_active {
-            true => interval.div_ceil(MAX_TICK_INTERVAL) as usize,
-            false => BURST_SET_FACTOR,
-        };
         let interval = elapsed.clamp(interval, 2 * interval.max(MAX_TICK_INTERVAL));
+        self.choose_set_limit(interval);
         // Shed reports only fill the room that the others leave, so they cannot renew the overload.
         if self.backlog_duration == 0 {
             let mean_count = self.window.compute_mean_count(interval);
