@@ -475,7 +475,8 @@ fn search_of_many_restrictions_does_not_count_against_the_confirmation_window() 
     let text = expect_status(&cluster, line, 4);
     let (_, rest) = text.split_once("confirms it within ").expect(&text);
     let remaining_s: u64 = rest.split(' ').next().unwrap().parse().unwrap();
-    let window_s = cluster.config.parameters.confirmation_window_ms / 1000;
+    let window_ms = cluster.config.parameters.confirmation_window_ms;
+    let window_s = (window_ms - vumara_change::compute_window_margin_ms(window_ms)) / 1000;
     assert!(remaining_s + 9 > window_s, "{text}");
 }
 
