@@ -69,17 +69,24 @@ and 209,000 reports were shed. That was the extra period of the reports' waits.
 
 ## What stands in the way
 
+At `cf206a73` on the same machine, the restart took 917, 1,130 and 802 ms. The miss replayed 138 batches, which is nearly the most.
+The catch-up took 4,766 and 2,992 ms.
+
 **Execution.** A restart executes up to 900,000 inputs again and then the backlog, at 300 to 1,000 ns each on this machine. A returning replica at 20x
 replays the checkpoint's age of 0.5 to 3.5 s and its own first second, while new batches take a third to half of that thread. The target needs about a
 tenth, or a snapshot that is under 1 s old.
 
-| Further case, one run each | Longest wait from the fifth start, or catch-up, ms | What limits it |
+| Further case | Longest wait from the fifth start, or catch-up, ms | What limits it |
 |---|---|---|
 | 2x, trains on their own connections | 962 | Not traced. The replicas answered after 250 ms. |
 | 10x with switch control | 1,861; 1,405 | The replay of 100 batches took 760 ms in the first run. |
 | 10x, 5 replicas restart beside 2 adaptive liars | 1,657 | The open ticks took 700 ms, and the tick interval then stayed at 90 ms. |
-| 20x | 4,081, and the load generator fell behind | The replay closed the listing window, and reports were shed. That cause was fixed afterwards, and the case was not repeated. |
+| 20x | 4,081, and the load generator fell behind; 3,016 at `cf206a73` | In the first run the replay closed the listing window, which is fixed. The second was not traced. |
 | 20x, 2 empty disks | 5,407 | 4 s of execution after the snapshot |
+
+**An early resume.** In one catch-up, a replica with an intact disk had all 6 start answers while only 2 peers counted as live. It took the quorum
+to be lacking, and resumed from its log, about 1 s before it had caught up. The answers had shown its log to be complete, so its votes were safe, but its
+phase read `Voting` too early. The rule is unchanged. Requiring a heartbeat from each peer that has answered would probably prevent it.
 
 Simulator seed 10000000316 has a fifth voter at a round trip of 150 ms, which took 0.75 s from the end of its partition until it voted. Its log shows it
 applying one missing tick after 4 round trips, and resuming after a fifth. No change addresses that, although the seed now passes.
