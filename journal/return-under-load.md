@@ -4,12 +4,12 @@
 
 Two cases on four sites missed their targets, and the fault margin is 0 while they last.
 
-| Case | Figure | Target, ms | Before, on a dedicated machine |
-|---|---|---|---|
-| All 7 replicas lose power for 1 s at 10x | Longest wait from the fifth start | 1,000 | 2,851; 2,361; 2,671 |
-| 2 replicas return after 5 s at 20x | Until they answer from a current batch | 1,500 | 5,347; 6,241; 3,897 |
+| Case | Figure | Target, ms | Before, on a dedicated machine | After, at `a998f9cb` |
+|---|---|---|---|---|
+| All 7 replicas lose power for 1 s at 10x | Longest wait from the fifth start | 1,000 | 2,851; 2,361; 2,671 | 882; 688; 851 |
+| 2 replicas return after 5 s at 20x | Until they answer from a current batch | 1,500 | 5,347; 6,241; 3,897 | 2,261; 1,681; 2,397 |
 
-The figures below are single runs on 32 cores that other work shared, at a load average of 50 to 230. The runs had priority, but the speed of
+The last column includes other work on ordering and execution. The figures below are single runs on 32 cores that other work shared, at a load average of 50 to 230. The runs had priority, but the speed of
 execution still varied twofold. Temporary log lines gave the phases, which are steadier than the totals.
 
 ## Where the time went
