@@ -3,7 +3,7 @@
 use vumara_simulator::{
     EXHAUSTION_SEED_OFFSET, Effect, FIRST_AREA_SEED, FIRST_CHANGE_SEED, FIRST_SWITCH_SEED,
     FIRST_UNEQUAL_SEED, FIRST_UPGRADE_SEED, MIN_FAULTY_TICK_COUNT, interleave_seeds, run_campaign,
-    run_seed,
+    run_seed, run_seed_variant,
 };
 
 const CHANGE_EFFECTS: [Effect; 4] = [
@@ -176,7 +176,7 @@ fn seed_with_an_exclusion_under_a_raised_hop_bound_keeps_the_deadline() {
 #[test]
 #[should_panic(expected = "check: Deadline")]
 fn seed_with_a_late_report_after_an_outage_keeps_the_deadline() {
-    assert_eq!(run_seed(2_031_171_061).violations, []);
+    assert_eq!(run_seed_variant(2_031_171_061, 6).violations, []);
 }
 
 /// A change retired a block whose switch had begun to move, and its successor's controller proved the old position.
@@ -227,7 +227,7 @@ fn seed_with_a_proposal_after_a_stall_has_a_valid_history() {
 #[test]
 #[should_panic(expected = "check: Deadline")]
 fn seed_with_a_skipped_report_after_an_outage_keeps_the_deadline() {
-    assert_eq!(run_seed(5_000_040_903).violations, []);
+    assert_eq!(run_seed_variant(5_000_040_903, 2).violations, []);
 }
 
 /// A dispatcher waits over 2 s beside 2 liars, after a restart of a needed replica that is 150 ms away.

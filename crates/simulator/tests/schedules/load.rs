@@ -211,9 +211,8 @@ fn load_keeps_the_deadline_after_an_overload_of_30_s() {
 
 /// Its resends take the spare processor time.
 #[test]
-#[should_panic(expected = "the overload persists")]
 fn load_that_ignores_receipts_keeps_the_deadline_after_an_overload() {
-    check_recovery_near_capacity(2, 2, 4_000, Some(500 * MILLISECOND));
+    check_recovery_near_capacity(0, 2, 4_000, Some(500 * MILLISECOND));
 }
 
 #[test]

@@ -147,7 +147,7 @@ fn new_sessions_after_a_partition_keep_the_deadline_beside_2_liars_on_a_national
 #[test]
 #[should_panic(expected = "the deadline is missed")]
 fn new_sessions_keep_the_deadline_on_limited_disks() {
-    assert_deadline_is_kept((100..400).map(open_sessions_on_limited_disks));
+    assert_deadline_is_kept((0..60).map(open_sessions_on_limited_disks));
 }
 
 fn open_sessions_on_limited_disks(seed: u64) -> Cluster {
@@ -173,7 +173,7 @@ fn open_sessions_on_limited_disks(seed: u64) -> Cluster {
 #[test]
 #[should_panic(expected = "the deadline is missed")]
 fn cluster_that_starts_on_links_of_12_mbit_keeps_the_deadline() {
-    assert_deadline_is_kept((0..60).map(|seed| {
+    assert_deadline_is_kept((200..400).map(|seed| {
         let mut config = create_site_config(0, &[]);
         (config.seed, config.topology) = (seed, Topology::NATIONAL);
         config.topology.bytes_per_s = Some(1_500_000);

@@ -7,9 +7,10 @@ use vumara_consensus::timing::PERIOD_TICKS;
 use vumara_protocol::ReplicaMask;
 use vumara_simulator::{CLIENT_COUNT, Config, Fault, FaultId, MILLISECOND, Profile};
 
-fn start_cluster(profile: Profile) -> Cluster {
+fn start_cluster(profile: Profile, reports_busy_time: bool) -> Cluster {
     let mut cluster = Cluster::start(Config {
         spare_block_count: 64_000,
+        reports_busy_time,
         ..profile.create_config(0, to_mask(&[X, Y]))
     });
     cluster.run_for_ms(1_000);
@@ -51,11 +52,8 @@ fn burst_after_an_idle_period_keeps_the_bound_beside_2_liars() {
         ..Strategy::LATE_ECHO
     };
     // The measurement omits the last hop to the device.
-    for (profile, limit_ms, pace_us) in [
-        (Profile::OneSite, 75, 8_000),
-        (Profile::FourSites, 145, 16_000),
-    ] {
-        let mut cluster = start_cluster(profile);
+    for (profile, limit_ms) in [(Profile::OneSite, 75), (Profile::FourSites, 145)] {
+        let mut cluster = start_cluster(profile, true);
         let excluded_count = count_exclusions(&cluster);
         let faults = wait_until_idle(&mut cluster);
         cluster.begin_attack(&[X, Y], PeerFault::Adaptive(strategy));
@@ -71,7 +69,7 @@ fn burst_after_an_idle_period_keeps_the_bound_beside_2_liars() {
         println!("wait_ms={wait_ms} limit_ms={limit_ms}");
         assert!(wait_ms <= limit_ms);
         let interval_us = cluster.get_status(A).tick_interval_us;
-        assert!(interval_us < pace_us + 3_000, "interval_us={interval_us}");
+        assert!(interval_us < 11_000, "interval_us={interval_us}");
         assert_eq!(count_exclusions(&cluster), excluded_count);
         reconnect_and_finish(cluster, faults);
     }
@@ -98,7 +96,7 @@ fn distance_lengthens_the_ticks_only_on_slow_machines() {
 /// A slow one of the others is then needed.
 #[test]
 fn crash_of_2_replicas_does_not_shorten_the_ticks() {
-    let mut cluster = start_cluster(Profile::FourSites);
+    let mut cluster = start_cluster(Profile::FourSites, false);
     cluster.run_for_ms(1_000);
     cluster.stop_replicas(&[X, Y]);
     let first_tick = cluster.get_status(A).tick;
@@ -110,7 +108,7 @@ fn crash_of_2_replicas_does_not_shorten_the_ticks() {
 
 #[test]
 fn replica_rejoins_an_idle_cluster_at_the_minimum_interval() {
-    let mut cluster = start_cluster(Profile::OneSite);
+    let mut cluster = start_cluster(Profile::OneSite, true);
     let faults = wait_until_idle(&mut cluster);
     cluster.restart_replicas(&[C]);
     cluster.run_for_ms(1);
@@ -122,7 +120,7 @@ fn replica_rejoins_an_idle_cluster_at_the_minimum_interval() {
 
 #[test]
 fn idle_cluster_has_a_batch_every_128_ms() {
-    let mut cluster = start_cluster(Profile::OneSite);
+    let mut cluster = start_cluster(Profile::OneSite, true);
     let faults = wait_until_idle(&mut cluster);
     let first = cluster.get_status(A);
     cluster.wait_until(|cluster| cluster.get_status(A).tick >= first.tick + PERIOD_TICKS);
