@@ -23,7 +23,7 @@ fn list_seeds() -> Vec<Vec<u8>> {
     let mut seeds = vec![Snapshot::genesis(&CONFIGURATION).encode()];
     for (_, executed, _) in fixture::execute_rounds() {
         for (input, answer) in executed.iter_answers() {
-            seeds.extend([input.payload().to_vec(), answer.decision.clone()]);
+            seeds.extend([input.payload.to_vec(), answer.decision.clone()]);
         }
     }
     seeds

@@ -75,7 +75,7 @@ fn list_seeds() -> Vec<Vec<u8>> {
     let mut recorder = Recorder::create(directory.path(), "fuzz").unwrap();
     for (batch, executed, _) in fixture::execute_rounds() {
         let now = batch.id().time_ms * 1000;
-        (executed.inputs.iter()).for_each(|input| recorder.record_input(input, now, now));
+        (executed.inputs.iter()).for_each(|input| recorder.record_input(&input.into(), now, now));
         for (input, acknowledgement) in executed.iter_acknowledgements() {
             recorder.record_acknowledgement(&input.header, &acknowledgement, now + 500);
         }

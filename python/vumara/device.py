@@ -192,7 +192,8 @@ class Device(ABC):
         if self._session_margin is not None:
             max_session = self._session + (0 if self.is_open else max(self._session_margin, 1))
         earlier = self._earlier_max_session
-        self._earlier_max_session = max({earlier, max_session} - {None}, default=None)
+        known_sessions = [it for it in (earlier, max_session) if it is not None]
+        self._earlier_max_session = max(known_sessions, default=None)
         if is_discarded and max_session is not None:
             max_session = None if earlier is None else self._earlier_max_session
         self._session_margin = None if max_session is None else max_session - self._session
