@@ -67,7 +67,7 @@ A fast machine only lost: 50 to 56 ms, and a handover 99 to 119 ms. So the inter
 ## What stands in the way
 
 - **The start of an overload is worse than before.** With one core per replica, `overload_17x` had requests of 1,109 and 1,194 ms in its first 3 s, against 563 and 874 ms before.
-  Neither the priority nor the longer ticks explain it. Execution was 15 to 20 batches behind while the window still had room. On thin links, requests wait 690 to 870 ms instead of 540 to 820.
+  The longer ticks do not explain it. [The priority does in part](bugs/bug-thread-priorities-delay-requests-in-overload.md), and now depends on the devices per core. Execution was 15 to 20 batches behind while the window still had room. On thin links, requests wait 690 to 870 ms instead of 540 to 820.
 - **Liars can still keep a starved replica's echo out,** by abstaining or by coming and going. A model tester's sweep in the simulator exceeded 1 s in 23 of 205 seeds at a quarter of a core, and in 52 of 107 at an eighth.
   Real processes waited 0.6 s and 8.6 s, against 0.8 and 10.5 s before.
 - **Below about a twelfth of a core,** a simulated replica falls behind while it is not needed, and the crash then costs 3 s. Liars could use any higher limit on the pace.

@@ -261,7 +261,8 @@ fn start_threads(
     };
 
     // Half of it holds about one input of every device, which is 2 s of traffic.
-    let inbox_bytes = (cluster.roster.device_count() as usize * 48).clamp(4 << 20, 64 << 20);
+    let device_count = cluster.roster.device_count();
+    let inbox_bytes = (device_count as usize * 48).clamp(4 << 20, 64 << 20);
     let shared = DeviceShared {
         clock,
         inputs: Arc::new(Inbox::new(inbox_bytes)),
@@ -288,8 +289,8 @@ fn start_threads(
                 .map(|create| create()),
         )?;
         mailboxes.push(thread.get_mailbox());
-        threads.spawn_thread(&format!("device-{index}"), |shutdown| {
-            lower_thread_priority();
+        threads.spawn_thread(&format!("device-{index}"), move |shutdown| {
+            lower_thread_priority(device_count);
             Ok(thread.run(shutdown)?)
         })?;
     }
@@ -345,7 +346,7 @@ fn start_threads(
         (Arc::clone(&snapshots), events.clone(), Arc::clone(&metrics));
     let snapshot_status = Arc::clone(&status);
     threads.spawn_thread("snapshot", move |shutdown| {
-        lower_thread_priority();
+        lower_thread_priority(device_count);
         snapshot_queue.run(
             &snapshot_events,
             &snapshot_metrics,
@@ -449,8 +450,8 @@ fn start_threads(
         metrics: Arc::clone(&metrics),
     };
     let before_execution = hooks.before_execution.unwrap_or_else(|| Box::new(|_| {}));
-    threads.spawn_thread("execution", |shutdown| {
-        lower_thread_priority();
+    threads.spawn_thread("execution", move |shutdown| {
+        lower_thread_priority(device_count);
         execution.run(before_execution, shutdown)
     })?;
 
