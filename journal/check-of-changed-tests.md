@@ -262,3 +262,19 @@ also keeps all violations of certificates and order, and lists all of the new ch
 | `crates/cli/src/change/network.rs`, `crates/crossing/tests/crossing/main.rs` | Each declares a new test module. | **Yes.** No product code changed. |
 | `crates/client/tests/epochs.rs`, `crates/simulator/tests/seeds.rs` | Imports and one comment changed. The rest is new tests. | **Yes.** No existing assertion changed. |
 | `.config/nextest.toml` | The new `two_areas_that_confirm` test reserves 6 threads. | **Yes.** It adds no skip or retry, and changes no timeout. |
+
+## With the work on speed
+
+Two model testers read these changes. They did not read the re-pinned expected failures of the simulator, nor the test that waits for an upgrade's log line.
+
+| Test | Change | As strict? |
+|---|---|---|
+| `schedules/notifications.rs`, handover and stop | The train's period restarts before each measured grant. | **No.** A periodic request that supersedes a repetition adds a fourth round, and no test covers that now. |
+| The same file, tunnel | It runs 113 ms instead of 100 before the tunnel. | **No,** by 13 ms |
+| `schedules/recovery.rs`, `sets_that_one_outage…` | Its liars no longer lie about the interval, which is set to 8 ms. | **No.** With that lie the ticks now wait out the outage, so the test's premise failed. Its limits are unchanged. |
+| `schedules/pacing.rs` | The limit on the interval rose from 11 to 19 ms, and was restored. | Yes |
+| `authority/src/monitor/tests.rs` | The bound on a map's size is gone with the map, which is now a fixed array. | Yes, by its author's account |
+| `recovery/src/tests/limits.rs` | An expected failure is replaced by a test that replicas refuse an unrecorded raise. | **No.** A raise that replicas of 0.4.0 have applied is still unrecorded, and has no test. |
+| Two areas that add the same track; the scan of restrictions | They count unstopped copies, and accept a missed restriction that replicas then refuse. | They follow the new designs. |
+| `python/tests/test_adoption.py` | One area need no longer disconnect, since all areas' epochs are now checked. | Narrower |
+| The history checker's confirmation window | Both bounds are 6 s earlier. | Looser below, stricter above |

@@ -19,3 +19,23 @@ scripts/benchmark.py --duration-s 22 four_sites:attacked direct direct:attacked
 | Memory of a correct replica, four sites, attacked, MiB | 256 | 186, 174, 154 | 160, 162, 192 |
 
 No difference exceeds the spread between runs. The host was busier during the second and third of the six runs, which explains the highest figure of each version.
+
+## At the limits
+
+docs/performance.md has the paired runs of 17b849f0 and 3edd964e. Each side had 3 runs on an otherwise idle 32-core machine, with new seeds. In the second run of 0.4.0 the host withheld 80 s of
+processor time, its 3x direct case never started, and a timeout then cut off its 44x case. The slow cases did not get worse with the last changes of the pace: ede8bd22 had 458, 274 and 479 ms with
+2 crashes, and 536, 487 and 494 ms with liars.
+
+## Against the first whole version
+
+Each version ran its own harness on the same scenarios, alternately, for 10 s. Today's trains send 60% more requests, because they react to notifications. The later commit is dab424f0.
+
+| Figure | b76cf6c | dab424f0 |
+|---|---|---|
+| Longest wait on four sites with 2 crashed replicas, ms | 198, 208, 248 | 99, 90, 89 |
+| Longest wait at 20x while 2 pause | 5,032, 323, 252 | 267, 247, 278 |
+| Median request in those runs | 42, 25, 29 | 58, 47, 48 |
+| Median request at 1x direct | 6, 8, 7 | 12, 12, 13 |
+| Longest wait at 1x direct while 2 pause | 35, 40, 49 | 68, 41, 70 |
+| Cores of a replica at 1x direct | 1.07 to 1.11 | 0.84 to 0.90 |
+| Its memory at 1x; at 20x, MiB | 65; 615 | 155; 1,450 |

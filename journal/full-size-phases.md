@@ -93,3 +93,57 @@ These were other machines, whose hosts withheld less: a median of 4% of a core, 
 | UDP sends a second (median) | 1,135 | 934 | 2,498 |
 
 The machines now mostly wait for the network. The last area, 8, had the machine whose host withheld the most. A replica of the smallest area took 0.17 to 0.27 cores.
+
+## After: 3edd964e, three runs each
+
+These were again other machines. Their hosts withheld a median of 13 to 31% of a core, and up to 134%, so they resemble the first ones. All runs were valid, and 170 million inputs had no violation.
+
+| Case, ms | Limit | Target | Typical request | Slowest 1% | Longest wait | In half of the areas; 90%; the last, in the first run |
+|---|---|---|---|---|---|---|
+| No fault | 40 | 60; 100 | **76, 68, 77** | **216, 129, 287** | 364, 198, 918 | 226; 304; 364 |
+| Every area loses a site | 50 | 1,000 | 88, 88, 91 | 195, 228, 350 | 545, 439, 897 | 337; 485; 545 |
+| 2 liars in every area, and synchronized devices | 113 | 1,000 | 203, 214, 297 | 623, 528, 1,458 | **1,128,** 916, **4,132** | 509; 680; 1,128 |
+
+| Phase in the first run, ms | Limit | No fault | Site lost | Liars | Liars, third run |
+|---|---|---|---|---|---|
+| Listing to echo | 10 | 15, 62; 15, 28, 38 | 29, 71; 30, 39, 44 | 19, 54; 23, 31, 39 | 25, 105; 30, 55, 104 |
+| To the first vote | 10 | 12, 42; 12, 15, 19 | 13, 54; 14, 17, 20 | 13, 46; 13, 18, 19 | 14, 94; 17, 29, 38 |
+| To its sync | 0.5 | 2.2, 49; 2.4, 5.8, 21 | 1.9, 23; 2.0, 4.2, 14 | 1.4, 19; 1.5, 3.7, 12 | 1.7, 38; 1.9, 8.0, 20 |
+| To the batch | 10 | 12, 106; 12, 18, 27 | 15, 63; 16, 22, 31 | 86, 249; 91, 168, 182 | 129, 462; 157, 255, 384 |
+| To the answers | 0.2 | 0.9, 25; 1.0, 2.2, 6.7 | 0.9, 12; 0.9, 2.0, 3.3 | 0.7, 11; 0.7, 1.5, 2.3 | 0.8, 32; 0.8, 3.3, 19 |
+| All of these | 31 | 44, 205; 44, 75, 101 | 64, 170; 66, 89, 99 | 121, 340; 138, 225, 249 | 178, 630; 215, 359, 576 |
+
+| A replica's machine: median, 90%, most | No fault | Site lost | Liars | Liars, third run |
+|---|---|---|---|---|
+| The replica, % of a core | 29, 38, 50 | 29, 34, 48 | 30, 37, 43 | 26, 33, 47 |
+| - ordering | 17, 19, 25 | 16, 20, 24 | 20, 27, 32 | 17, 22, 34 |
+| The whole machine, with the tunnel | 81, 94, 136 | 82, 96, 134 | 74, 92, 100 | 64, 79, 112 |
+| Withheld by the host | 26, 75, 123 | 16, 53, 115 | 13, 66, 112 | 31, 100, 134 |
+| Idle | 87, 117, 133 | 92, 129, 151 | 104, 131, 145 | 100, 134, 153 |
+| Ordering runs or waits for a core, % of the time | 32, 55, 75 | 31, 48, 69 | 33, 49, 61 | 32, 54, 69 |
+| The log waits for the disk | 6.9, 16, 23 | 5.5, 11, 26 | 8.4, 19, 26 | 8.7, 23, 27 |
+| Tick interval; hop bound, ms (medians) | 16; 26 | 16; 27 | 32; 29 | 42; 44 |
+
+**Why the last ones were last.** In the first run with liars, the largest area's waits doubled in the second in which a needed replica's host began to withhold 137% of its 2 cores.
+In the third, the hosts of two needed replicas of the second largest area withheld 133 and 134%. Those machines then ran for under half of a core, of which the replica had 0.34 to 0.38, and their hop bound was at its limit of 112 ms.
+
+**The three series had different machines, so they are no paired comparison.** One pair of runs with and without liars followed on the last machines. Its waits were lost, because the cluster was returned before anyone had noticed
+that the results exceeded the size of a download. On the 40 machines whose files arrived, the median replica fell from 0.46 to 0.30 cores without faults, and from 0.42 to 0.24 beside liars.
+Whether the changes after e34218f6 explain a part of the difference to its series is therefore unknown. [The one-machine cases](figures-0.5.0.md#at-the-limits) are paired, and show no such loss.
+
+### Further, one run each
+
+| Case | Result |
+|---|---|
+| All 84 replicas lose power for 1 s | The longest wait from an area's fifth start was **1.4 s,** within the allowance of 2 s. Including the outage, it was 1.7 s in half of the areas, and 2.4 s in the two largest. |
+| The liars' case, with 54 restarts of trains and two `stop-all` | All 320 stops took effect, within 846 ms, and `stop-all` reached 20,000 trains within 666 ms. A request waited **1.5 s** in the second in which the liars began. |
+| A ramp from 4 to 14 times the load | Requests waited at most 535 ms. Reports first exceeded 1 s at 4 times, where the ramp began, and reached 6.8 s at 14 times, in the largest area. The 6 smallest areas stayed under 1.6 s. All waits were normal 1 s after its end. |
+
+An upgrade or a recovery at the peak was not run, because `machine` refuses both.
+
+## What stands in the way
+
+- **The deadline beside liars.** Liars make each tick use its timeouts and second ballots, which is 70% of its time, and those timeouts follow the slowest of 5 needed machines. One that runs for a third of the time takes ticks to 400 to 600 ms.
+  A burst then needs several of them. A cheaper attacked tick would help less than fewer rounds in it, which changes the agreement.
+- **The typical wait.** On quiet hosts it is within 1.5 times the limit. On these, the slowest 1% of ticks waited 49 ms for a sync and 106 ms for votes, on machines that were idle for 44% of their time.
+- **A small area's 0.15 cores.** It took 0.20 to 0.36, including about 0.005 for the trace. [Three rounds need 18 packets](tick-cost.md), and only a longer interval reduces them, which costs the typical wait.

@@ -68,8 +68,9 @@ fn byte_order_mark_and_crlf_are_accepted() {
 #[test]
 fn every_committed_scenario_is_valid() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-    let paths: Vec<_> = fs::read_dir(directory)
-        .unwrap()
+    let paths: Vec<_> = ["", "full_size", "limits"]
+        .iter()
+        .flat_map(|name| fs::read_dir(directory.join(name)).unwrap())
         .map(|entry| entry.unwrap().path())
         .collect();
     assert!(!paths.is_empty());
