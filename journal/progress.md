@@ -102,3 +102,12 @@ The longest waits were 3.96 s (seed 10000002059) and 2.54 s. Only 10000000316 wa
 and the raised hop bound came on top. The search was stopped before 20,000 seeds, since it had already failed.
 
 Of 2,583 seeds of the other ranges, 2 missed the deadline, both with a dispatcher's command (5000100025 and 5000100206). The search of 0.4.0 had 4 such misses in 21,091, so the rate may have risen.
+
+## The search after the work on speed
+
+On the ordering of 3edd964e, 8,200 new seeds had no wrong answer and no loss.
+
+- Of 5,000 ordinary seeds from 30,000,000 on, 8 missed the deadline. On f11c5320, 3 of the same seeds did, so the rate has probably risen. All 8 waits began in an outage or at the start. None was traced.
+- Of 3,200 seeds with unequal replicas, 9 exceeded their bound.
+- Seed 15003000071 timed out before "each train holds one block". Its cluster answers to the end, and the one train that was read holds one block. The condition also needs all 3 trains to have no
+  unanswered request at one instant, and an answer there takes about as long as a request period. So the schedule's condition is the likely cause. It is unchanged.
