@@ -39,3 +39,27 @@ Each version ran its own harness on the same scenarios, alternately, for 10 s. T
 | Longest wait at 1x direct while 2 pause | 35, 40, 49 | 68, 41, 70 |
 | Cores of a replica at 1x direct | 1.07 to 1.11 | 0.84 to 0.90 |
 | Its memory at 1x; at 20x, MiB | 65; 615 | 155; 1,450 |
+
+## After the work on speed
+
+These are 17b849f0 and 3edd964e in alternation. In the first of three rounds the host withheld over 1,000 s of processor time from each, so the manual lists only the other two. The first figure of each cell is that round's.
+The load generator fell behind in both of that round's runs of 0.4.0, and in the run of 3edd964e on four sites without faults. No run had a violation.
+
+| Figure at 1x | Limit | 0.4.0 | 3edd964e |
+|---|---|---|---|
+| Longest wait, four sites, attacked, ms | 150 | 3,571; 144, 136 | 657; **183,** 134 |
+| Longest handover in those runs | 500 | 4,313; 437, 405 | 970; 444, 440 |
+| Longest stop in those runs | 300 | 14,223, and one missed; 231, 230 | 648; 270, 237 |
+| Median wait in those runs | | 475; 58, 55 | 98; 64, 62 |
+| Cores in those runs | | 0.88; 1.19, 1.15 | 1.01; 0.85, 0.83 |
+| Cores on one machine | 0.95 | 0.78; 0.93, 0.89 | 0.98; 0.94, 0.89 |
+| Median wait there, ms | | 610; 10.1, 9.3 | 11.3; 10.5, 9.4 |
+| Longest wait there, attacked | | 57 to 72 in earlier runs | 53; **89, 77** |
+| Median wait, four sites, no fault | | 50 in earlier runs | 512; **55, 55** |
+| Median handover in those runs | | 98 in earlier runs | 1,106; **111, 107** |
+
+**So the speed-up lost figures that it had to keep.** The longer interval on distant sites costs 5 ms of the median. Tying it to a tick's measured cost was meant to restore that on fast machines, and did not:
+this machine has the same median as with a fixed 16 ms. The wait of 183 ms was during the flood, and is not traced. Nor are those on one machine.
+The next attempt should read the interval and the busy time that this machine reports, and compare a higher share than an eighth.
+
+The later change of the thread priorities, 4def8d25, affects only replicas with over 262,144 devices per core. Of these figures, that is the overload, which was not measured again on a quiet machine.

@@ -54,7 +54,7 @@ With real processes and one run each, a nice value of 10 for those threads took 
 ## The interval on distant sites
 
 At 0.2x on four sites, 16 ms instead of 8 took a replica from 0.46 to 0.21 cores, together with cheaper ticks, and the median wait from 48 to 54 ms. On slow virtual machines the median fell from 83 to 59 ms.
-A fast machine only lost: 50 to 56 ms, and a handover 99 to 119 ms. So the interval is now 8 times the measured time per tick, between those two.
+A fast machine only lost: 50 to 56 ms, and a handover 99 to 119 ms. So the interval is now 8 times the measured time per tick, between those two. [That did not restore the median.](figures-0.5.0.md#after-the-work-on-speed)
 
 ## What failed
 
