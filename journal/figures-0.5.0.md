@@ -62,4 +62,4 @@ The load generator fell behind in both of that round's runs of 0.4.0, and in the
 this machine has the same median as with a fixed 16 ms. The wait of 183 ms was during the flood, and is not traced. Nor are those on one machine.
 The next attempt should read the interval and the busy time that this machine reports, and compare a higher share than an eighth.
 
-The later change of the thread priorities, 4def8d25, affects only replicas with over 262,144 devices per core. Of these figures, that is the overload, which was not measured again on a quiet machine.
+The later change of the thread priorities, 4def8d25, affects only replicas with up to 2 cores and over 262,144 devices per core. Of these figures, that is the overload, which was not measured again on a quiet machine.

@@ -146,4 +146,4 @@ An upgrade or a recovery at the peak was not run, because `machine` refuses both
 - **The deadline beside liars.** Liars make each tick use its timeouts and second ballots, which is 70% of its time, and those timeouts follow the slowest of 5 needed machines. One that runs for a third of the time takes ticks to 400 to 600 ms.
   A burst then needs several of them. A cheaper attacked tick would help less than fewer rounds in it, which changes the agreement.
 - **The typical wait.** On quiet hosts it is within 1.5 times the limit. On these, the slowest 1% of ticks waited 49 ms for a sync and 106 ms for votes, on machines that were idle for 44% of their time.
-- **A small area's 0.15 cores.** It took 0.20 to 0.36, including about 0.005 for the trace. [Three rounds need 18 packets](tick-cost.md), and only a longer interval reduces them, which costs the typical wait.
+- **A small area's 0.15 cores.** It took 0.20 to 0.36, including 0.003 for the thread that logs the trace. [Three rounds need 18 packets](tick-cost.md), and only a longer interval reduces them, which costs the typical wait.
