@@ -49,3 +49,9 @@ and was already complete, so it was no shorter than the saved one. The test now 
 
 `test_a_train_keeps_its_session_and_permission_through_an_upgrade` timed out once at a load average of 300. Its logs showed that all 7 replicas had upgraded. Two had executed the next program before their
 logging thread wrote the line for which the test waited. It now waits for a line of the next program.
+
+## Two races at a process's end
+
+- `creates_a_cluster_and_resumes_it_after_a_kill_on_other_ports` took a free port for proof that a killed replica had ended, and once found its data directory still locked. It now repeats the start while that is so.
+- `test_upgrade_keeps_every_promise_and_the_audit_log` once found the excused replica at 0.4.0. Its log ended with the start of the new program: the harness of 0.4.0 takes a replica without a status for down, and had ended the run.
+  In that case the test now starts the replica with the old program, and requires the new release to run. That was tried on the failed run's files. Neither change had a second reader.

@@ -40,6 +40,17 @@ def wait_for_file(directory, pattern):
     return paths[0]
 
 
+def read_started_version(program, replica_directory):
+    """Start a replica with `program`, and return the version of the release that then runs."""
+    command = [program, "replica", f"--config={replica_directory / 'replica.toml'}"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as replica:
+        try:
+            lines = (line for line in replica.stderr if "replica is starting" in line)
+            return re.search(r'version="(.+?)"', next(lines))[1]
+        finally:
+            replica.kill()
+
+
 def select_violations(violations, is_checked_height):
     """Each version's checker knows only its own rules, but some promises need no rule."""
     return [
@@ -79,7 +90,11 @@ def test_upgrade_keeps_every_promise_and_the_audit_log(tmp_path, monkeypatch):
     upgrade_height = int(re.findall(r"is open snapshot_height=(\d+)", log)[1])
     assert select_violations(report["violations"], lambda height: height <= upgrade_height) == []
     version = subprocess.check_output([current, "--version"], text=True).split()[1]
-    assert [replica["last_status"]["version"] for replica in report["replicas"]] == [version] * 7
+    versions = [replica["last_status"]["version"] for replica in report["replicas"]]
+    if versions[6] != version:
+        # The old harness takes a replica that is starting the new program for down, and ends.
+        versions[6] = read_started_version(previous / "vumara", directory / "replica-6")
+    assert versions == [version] * 7
     # The old checker lists the lowest heights first, but this one could list only ignored ones.
     monkeypatch.setattr("checker.model.MAX_LISTED_VIOLATION_COUNT", 10**9)
     history = check_history(tmp_path / "history.jsonl", NO_DEADLINE_US, has_operators=True)

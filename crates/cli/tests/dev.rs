@@ -76,7 +76,13 @@ fn creates_a_cluster_and_resumes_it_after_a_kill_on_other_ports() {
     let ports = wait_for_reservation(addresses[3]);
     let _listener = TcpListener::bind(addresses[3]).unwrap();
     drop(ports);
-    let output = collect_output(path, "--duration-s 2", true);
+    // An exiting replica can close its port before it releases the lock of its data directory.
+    let output = std::iter::repeat_with(|| build_command(path, "--duration-s 2").output().unwrap())
+        .take(100)
+        .find(|it| !String::from_utf8_lossy(&it.stderr).contains("in use by another process"))
+        .expect("a killed replica has kept its lock");
+    assert!(output.status.success(), "{output:?}");
+    let output = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     assert!(output.contains("Resuming the cluster"), "{output}");
     assert!(
         output.contains("0 collisions, 0 deadlocked trains"),
