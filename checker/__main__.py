@@ -67,7 +67,11 @@ def main() -> int:
             has_operators=arguments.operators,
         )
     except (HistoryError, OSError) as error:
-        print(f"error: {arguments.history}: {error}", file=sys.stderr)
+        # The message can quote the file.
+        message = f"error: {arguments.history}: {error}"
+        print(
+            "".join(it if it.isprintable() else ascii(it)[1:-1] for it in message), file=sys.stderr
+        )
         return 2
     print(json.dumps(vars(report), indent=2))
     return 1 if report.violation_counts else 0

@@ -1,8 +1,13 @@
 """The exceptions of this package."""
 
+from .text import escape_unprintable
+
 
 class VumaraError(Exception):
     """The base class of every exception in this package."""
+
+    def __str__(self) -> str:
+        return escape_unprintable(super().__str__())
 
 
 class ConfigError(VumaraError):

@@ -1,6 +1,6 @@
 //! `vumara init`
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,11 +10,13 @@ use vumara_config::{
     ClusterConfig, ClusterDirectory, NetworkDirectory, ReplicaAddresses, Visibility,
     is_area_listing, read_toml,
 };
-use vumara_layout::{GeneratorConfig, Layout, Partition};
+use vumara_layout::{GeneratorConfig, Layout, Partition, escape_invisible};
+use vumara_layout_import::{ImportOptions, import_layout};
 use vumara_protocol::{REPLICA_COUNT, ReplicaId};
 use vumara_server::{InitOptions, initialize_cluster, initialize_network};
 
 use crate::arguments::DEFAULT_CLUSTER_DIRECTORY;
+use crate::diagnostic::get_stdout;
 use crate::layout::{DivisionArguments, select_generator};
 
 const DEFAULT_FIRST_PORT: u16 = 7400;
@@ -33,7 +35,7 @@ pub struct Arguments {
     /// Prometheus reach it from other machines
     #[arg(long)]
     expose_http: bool,
-    /// The track: a layout file, or the output of `vumara layout partition`. Without it, a layout is generated
+    /// The track: any file that `vumara layout import` accepts, or the output of `vumara layout partition`. Without it, a layout is generated
     #[arg(long, value_name = "PATH")]
     layout: Option<PathBuf>,
     #[command(flatten)]
@@ -182,7 +184,13 @@ impl Arguments {
 
     fn create_layout(&self) -> Result<Layout> {
         let layout = match &self.layout {
-            Some(path) => Layout::load(path)?,
+            Some(path) => {
+                let import = import_layout(path, &ImportOptions::default())?;
+                for warning in &import.warnings {
+                    print_diagnostic!("warning: {}", escape_invisible(warning));
+                }
+                import.layout
+            }
             None => select_generator(self.division.is_network())(&GeneratorConfig {
                 train_count: self.count_trains(self.sensor_count).0,
                 sensor_count: self.sensor_count,
@@ -241,7 +249,7 @@ fn create_network(arguments: &Arguments, partition: &Partition) -> Result<()> {
     let network = initialize_network(&arguments.output, partition, |area, layout| {
         arguments.create_options(layout, train_counts, addresses[area.index()])
     })?;
-    let mut output = io::stdout();
+    let mut output = get_stdout();
     for (directory, cluster) in network.list_directories().iter().zip(&network.clusters) {
         print_instructions(arguments, directory, cluster, train_counts)?;
         writeln!(output)?;
@@ -276,7 +284,7 @@ fn print_instructions(
     cluster: &ClusterConfig,
     (train_count, spare_train_count): (u32, u32),
 ) -> Result<()> {
-    let mut output = io::stdout().lock();
+    let mut output = get_stdout();
     writeln!(
         output,
         "Created cluster {} in {}: {} sensors, {train_count} trains and {spare_train_count} spare, {} dispatchers.",

@@ -30,6 +30,8 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser, Subcommand};
 
+use crate::diagnostic::get_stdout;
+
 /// A Byzantine-fault-tolerant movement-authority service for railways.
 #[derive(Parser)]
 #[command(name = "vumara", version = vumara_service::get_version())]
@@ -102,10 +104,15 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "vumara", &mut script);
-            Ok(io::stdout().write_all(&script)?)
+            // Scripts have tabs, and no text of a user.
+            Ok(get_stdout().0.write_all(&script)?)
         }
     }?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn has_invisible_argument() -> bool {
+    std::env::args_os().any(|it| it.to_string_lossy().contains(vumara_layout::is_invisible))
 }
 
 #[global_allocator]
@@ -113,7 +120,16 @@ static ALLOCATOR: vumara_allocator::Allocator = vumara_allocator::Allocator;
 
 fn main() -> ExitCode {
     vumara_allocator::configure_allocator();
-    let error = match run_command(Arguments::parse().command) {
+    let arguments = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        // The message can quote an argument.
+        Err(error) if error.use_stderr() && has_invisible_argument() => {
+            print_diagnostic!("{}", error.to_string().trim_end());
+            return ExitCode::from(error.exit_code() as u8);
+        }
+        Err(error) => error.exit(),
+    };
+    let error = match run_command(arguments.command) {
         Ok(exit_code) => return exit_code,
         Err(error) => error,
     };

@@ -1,6 +1,6 @@
 //! `vumara observer`
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use vumara_observer::{ObserverOptions, load_newest_config, run_observer};
 use vumara_server::{LogFormat, Shutdown, install_logger};
 
 use crate::arguments::ClusterArgument;
+use crate::diagnostic::get_stdout;
 use crate::upgrade::follow_upgrades;
 
 pub const DEFAULT_ADDRESS: SocketAddr =
@@ -91,7 +92,7 @@ impl DashboardArguments {
     pub fn print_address(listener: &TcpListener) -> Result<()> {
         // The audit log must not depend on standard output.
         _ = writeln!(
-            io::stdout(),
+            get_stdout(),
             "Dashboard: http://{}/",
             listener.local_addr()?
         );

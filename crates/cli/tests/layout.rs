@@ -97,3 +97,20 @@ fn an_import_fits_an_address_space_limit_on_a_machine_with_many_cores() {
         .unwrap();
     assert!(output.status.success(), "{output:?}");
 }
+
+#[test]
+fn init_accepts_the_source_of_an_import() {
+    let directory = tempfile::tempdir().unwrap();
+    let bytes = hex::decode(SHORT_LINE_PBF).unwrap();
+    std::fs::write(directory.path().join("line.osm.pbf"), bytes).unwrap();
+    let output = Command::new(env!("CARGO_BIN_EXE_vumara"))
+        .args(["init", "--layout=line.osm.pbf", "--output=cluster"])
+        .current_dir(directory.path())
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(
+        read_findings(directory.path(), "check cluster/layout.bin --json")["digest"],
+        read_findings(directory.path(), "check line.osm.pbf --json")["digest"]
+    );
+}

@@ -68,4 +68,4 @@ pub use partition::{AreaBlocks, Assignment, Partition};
 pub use prefetch::{prefetch_counts, prefetch_value};
 pub use succession::{Succession, list_removed_blocks, list_successors};
 pub use summary::LayoutSummary;
-pub use text::{escape_invisible, is_invisible, normalize_name, sanitize_name};
+pub use text::{EscapingWriter, escape_invisible, is_invisible, normalize_name, sanitize_name};

@@ -1,6 +1,7 @@
 //! Characters that a reader cannot see, and names that contain none.
 
 use std::borrow::Cow;
+use std::io::{self, Write};
 
 use unicode_normalization::UnicodeNormalization;
 
@@ -48,6 +49,33 @@ pub fn escape_invisible(text: &str) -> Cow<'_, str> {
         }
     }
     escaped.into()
+}
+
+/// Escapes each [invisible](is_invisible) character but the line feed as JSON does, so that text and
+/// JSON are both safe for a terminal. No character may be divided between two writes.
+pub struct EscapingWriter<W>(pub W);
+
+impl<W: Write> Write for EscapingWriter<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if bytes.iter().all(|byte| matches!(byte, b'\n' | b' '..=b'~')) {
+            return self.0.write_all(bytes).map(|()| bytes.len());
+        }
+        let mut escaped = Vec::with_capacity(bytes.len());
+        for character in String::from_utf8_lossy(bytes).chars() {
+            if character == '\n' || !is_invisible(character) {
+                write!(escaped, "{character}")?;
+                continue;
+            }
+            for unit in character.encode_utf16(&mut [0; 2]) {
+                write!(escaped, "\\u{unit:04x}")?;
+            }
+        }
+        self.0.write_all(&escaped).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
 }
 
 /// Makes a valid name, or an empty string, from another format's `text`. It leaves room for a

@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use tracing_appender::non_blocking::{ErrorCounter, NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::field::MakeExt;
 use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::fmt::format::debug_fn;
+use vumara_layout::{EscapingWriter, escape_invisible};
 
 /// Further lines are dropped and counted while standard error is blocked.
 const MAX_QUEUED_LINE_COUNT: usize = 16_384;
@@ -43,7 +46,7 @@ fn run_with_timeout(write: impl FnOnce() + Send + 'static) {
 /// Writes a process's last line to standard error. A supervisor restarts only a process that ends,
 /// so the line is dropped if standard error fails, or stays blocked after [`install_logger`].
 pub fn write_last_line(line: String) {
-    let write = move || _ = writeln!(io::stderr(), "{line}");
+    let write = move || _ = writeln!(EscapingWriter(io::stderr()), "{line}");
     match DROPPED_LINES.get() {
         Some(_) => run_with_timeout(write),
         None => write(),
@@ -84,11 +87,24 @@ pub fn install_logger(format: LogFormat) -> LogGuard {
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_target(false)
-        .with_writer(writer)
         .log_internal_errors(false);
+    // A value can quote a file or a peer, and must neither control the terminal nor begin a line.
+    let escaped_fields = debug_fn(|output, field, value| {
+        let value = format!("{value:?}");
+        match field.name() {
+            "message" => write!(output, "{}", escape_invisible(&value)),
+            name => write!(output, "{name}={}", escape_invisible(&value)),
+        }
+    });
     match format {
-        LogFormat::Text => builder.with_ansi(io::stderr().is_terminal()).init(),
-        LogFormat::Json => builder.json().flatten_event(true).init(),
+        LogFormat::Text => (builder.with_writer(writer))
+            .with_ansi(io::stderr().is_terminal())
+            .fmt_fields(escaped_fields.delimited(" "))
+            .init(),
+        LogFormat::Json => (builder.with_writer(move || EscapingWriter(writer.clone())))
+            .json()
+            .flatten_event(true)
+            .init(),
     }
     LogGuard {
         worker: Some(worker),

@@ -6,7 +6,7 @@ mod network;
 mod output;
 
 use std::fs;
-use std::io::{self, BufWriter, Write};
+use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -19,6 +19,7 @@ use vumara_observer::{add_stored_changes, list_epochs, parse_time};
 use vumara_protocol::AnswerCertificate;
 
 use crate::arguments::ClusterArgument;
+use crate::diagnostic::get_stdout;
 use epochs::{
     EpochArguments, count_unverified_segments, describe_later_epoch, select_epoch, warn_of_loss,
 };
@@ -165,7 +166,7 @@ fn check_omissions(omissions: &[String], allows_gaps: bool) -> Result<()> {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let output = &mut BufWriter::new(io::stdout().lock());
+    let output = &mut BufWriter::new(get_stdout());
     match arguments {
         Arguments::Verify {
             log,

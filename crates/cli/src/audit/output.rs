@@ -8,30 +8,21 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
 use serde::Serialize;
 use vumara_authority::{BlockRecord, Command, Request, Restriction};
-use vumara_layout::is_invisible;
 use vumara_observer::audit::{Event, EventDetail, HolderReport, ReplaySummary};
 use vumara_observer::format_time;
 use vumara_protocol::BatchId;
 
 use crate::console::describe_owner;
+use crate::diagnostic::get_stdout;
 
-/// Writes one line. A refused command's text can have any character, so invisible ones are escaped.
+/// Writes one line.
 pub fn write_json(output: &mut impl Write, value: &impl Serialize) -> Result<()> {
-    let text = serde_json::to_string(value)?;
-    let mut rest = text.as_str();
-    while let Some((offset, character)) = rest.char_indices().find(|it| is_invisible(it.1)) {
-        output.write_all(&rest.as_bytes()[..offset])?;
-        for unit in character.encode_utf16(&mut [0; 2]) {
-            write!(output, "\\u{unit:04x}")?;
-        }
-        rest = &rest[offset + character.len_utf8()..];
-    }
-    Ok(writeln!(output, "{rest}")?)
+    Ok(writeln!(output, "{}", serde_json::to_string(value)?)?)
 }
 
 /// Returns after `timeout`, or fails once the reader of standard output has closed it.
 pub fn wait_for_closed_output(timeout: Duration) -> Result<()> {
-    let stdout = io::stdout();
+    let stdout = get_stdout().0;
     // Errors and hang-ups are reported whatever the requested events are.
     let descriptors = &mut [PollFd::new(&stdout, PollFlags::empty())];
     let timeout = timeout.try_into()?;
@@ -282,7 +273,7 @@ mod tests {
     #[test]
     fn json_escapes_invisible_characters() {
         let (text, mut line) = ("ö\u{9b}\u{202e}\u{2028}\u{e0041}\n", Vec::new());
-        write_json(&mut line, &text).unwrap();
+        write_json(&mut vumara_layout::EscapingWriter(&mut line), &text).unwrap();
         assert_eq!(
             line,
             "\"ö\\u009b\\u202e\\u2028\\udb40\\udc41\\n\"\n".as_bytes()

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{self, Write};
+use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -19,6 +19,7 @@ use vumara_storage::Salvage;
 use super::audit_log::parse_segment_name;
 use super::store::{Store, compute_digest, create_private_directory, install_file};
 use super::{PROGRAM_DIRECTORY, PROVISIONING_FILE, PUBLIC_FILES, REPLICA_FILE, REPLICA_KEY_FILE};
+use crate::diagnostic::get_stdout;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -279,7 +280,7 @@ pub fn run_restore(arguments: RestoreArguments) -> Result<()> {
     }
     install_files(last)?;
 
-    let (mut output, missed_count) = (io::stdout(), cluster.number() - saved_number);
+    let (mut output, missed_count) = (get_stdout(), cluster.number() - saved_number);
     writeln!(
         output,
         "Restored {} for epoch {}, and fetched {missed_count} later changes.",

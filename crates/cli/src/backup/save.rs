@@ -1,7 +1,7 @@
 //! `vumara backup`. It copies only the files that it knows, so never a vote history, a dispatcher's
 //! key or a recovery key.
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -12,6 +12,7 @@ use vumara_server::{ReplicaConfig, read_stored_cluster};
 use super::store::{Index, Store};
 use super::update::Update;
 use super::{AUDIT_DIRECTORY, PROGRAM_DIRECTORY, REPLICA_FILE};
+use crate::diagnostic::get_stdout;
 
 #[derive(clap::Args)]
 pub struct BackupArguments {
@@ -106,7 +107,7 @@ pub fn run_backup(arguments: BackupArguments) -> Result<()> {
     names.dedup();
     let names = names.join(", ");
     Ok(writeln!(
-        io::stdout(),
+        get_stdout(),
         "Saved {names} in {path}. Keep it secret."
     )?)
 }

@@ -7,7 +7,7 @@ mod release;
 mod restrictions;
 mod track;
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -21,6 +21,7 @@ use vumara_recovery::find_raised_fence_ms;
 
 use crate::arguments::ClusterArgument;
 use crate::console::{Console, ConsoleArguments, EXIT_STATUS_HELP, Status};
+use crate::diagnostic::get_stdout;
 
 /// A command that is over 64 steps old is dated at 0, and the steps can lead real time by 2 s.
 const MAX_COMMAND_AGE: Duration = Duration::from_secs(62);
@@ -122,7 +123,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Action::Sync { console } => {
             download_changes(&mut console.connect(&mut config)?, &mut config)?;
             writeln!(
-                io::stdout(),
+                get_stdout(),
                 "Configuration {} is in force.",
                 config.number()
             )?;
@@ -151,7 +152,7 @@ fn print_change(
 ) -> Result<()> {
     let text =
         describe_change(config, change, network).with_context(|| path.display().to_string())?;
-    Ok(io::stdout().write_all(text.as_bytes())?)
+    Ok(get_stdout().write_all(text.as_bytes())?)
 }
 
 /// Checks `change`, and returns its difference.
@@ -240,7 +241,7 @@ fn confirm_change(
             (Status::Unknown, text)
         }
     };
-    writeln!(io::stdout(), "{text}")?;
+    writeln!(get_stdout(), "{text}")?;
     Ok(status)
 }
 

@@ -1,6 +1,6 @@
 //! `vumara change prepare`
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -14,6 +14,7 @@ use vumara_recovery::record_fence_duration;
 
 use super::track::{Statements, prepare_difference};
 use crate::arguments::parse_replica;
+use crate::diagnostic::get_stdout;
 use crate::init::{check_reachability, derive_new_addresses, resolve_address};
 
 #[derive(clap::Args)]
@@ -174,7 +175,7 @@ pub fn run(config: &ClusterConfig, arguments: Arguments) -> Result<()> {
         );
     }
     Ok(writeln!(
-        io::stdout(),
+        get_stdout(),
         "{text}Wrote {}.",
         arguments.output.display()
     )?)

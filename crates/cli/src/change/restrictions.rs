@@ -1,7 +1,7 @@
 //! The restrictions that end on removed track, which each confirming dispatcher must name.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, Write};
+use std::io::Write;
 
 use anyhow::{Result, bail, ensure};
 use vumara_authority::{BlockId, Command, CommandReply, RestrictionId};
@@ -13,6 +13,7 @@ use vumara_observer::audit::get_restricted_blocks;
 
 use super::track::Review;
 use crate::console::Console;
+use crate::diagnostic::get_stdout;
 
 /// A query that takes longer has stalled, and the excess counts against the confirmation window.
 const MAX_QUERY_TIME_US: Micros = 1_000_000;
@@ -53,7 +54,7 @@ pub fn check_ending_restrictions(
     for (id, blocks) in scan.restrictions {
         let names = Vec::from_iter(blocks.into_iter().map(|it| review.format_name(it)));
         writeln!(
-            io::stdout(),
+            get_stdout(),
             "! restriction {} ends on the removed track of {}",
             id.0,
             escape_invisible(&names.join(", "))

@@ -1,15 +1,16 @@
 //! What `vumara dev` prints.
 
-use std::io::{self, IsTerminal, Stdout, Write};
+use std::io::{self, IsTerminal, Write};
 use std::time::Duration;
 
 use vumara_load::{LoadResult, Progress, WaitSummary};
 use vumara_protocol::REPLICA_COUNT;
 
 use super::setup::LocalRailway;
+use crate::diagnostic::StandardOutput;
 
 pub struct Display {
-    output: Stdout,
+    output: StandardOutput,
     /// On a terminal the live line overwrites itself. Elsewhere each is a line of its own.
     is_terminal: bool,
     area_count: usize,
@@ -17,9 +18,9 @@ pub struct Display {
 }
 
 impl Display {
-    pub fn new(output: Stdout, area_count: usize) -> Self {
+    pub fn new(output: StandardOutput, area_count: usize) -> Self {
         Self {
-            is_terminal: output.is_terminal(),
+            is_terminal: output.0.is_terminal(),
             output,
             area_count,
             previous: Default::default(),
@@ -27,8 +28,10 @@ impl Display {
     }
 
     pub fn print_message(&mut self, message: &str) -> io::Result<()> {
-        let erase = if self.is_terminal { "\r\x1b[K" } else { "" };
-        writeln!(self.output, "{erase}{message}")
+        if self.is_terminal {
+            write!(self.output.0, "\r\x1b[K")?;
+        }
+        writeln!(self.output, "{message}")
     }
 
     pub fn print_introduction(&mut self, cluster: &LocalRailway) -> io::Result<()> {
@@ -82,7 +85,7 @@ impl Display {
         );
         if self.is_terminal {
             // Wrapping is off while the line is written, so that a narrow terminal does not scroll.
-            write!(self.output, "\r\x1b[K\x1b[?7l{line}\x1b[?7h")?;
+            write!(self.output.0, "\r\x1b[K\x1b[?7l{line}\x1b[?7h")?;
             return self.output.flush();
         }
         self.print_message(&line)

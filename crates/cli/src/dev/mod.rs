@@ -4,7 +4,6 @@ mod display;
 mod observer;
 mod setup;
 
-use std::io;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -18,6 +17,8 @@ use display::Display;
 use observer::{DashboardProcess, start_dashboard};
 use setup::LocalRailway;
 
+use crate::diagnostic::get_stdout;
+
 /// Keeps every process far below a limit of 1,024 open files.
 const CONNECTION_SETS_PER_CLASS: u32 = 4;
 const TICK: Duration = Duration::from_millis(50);
@@ -28,7 +29,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 pub fn run(arguments: Arguments) -> Result<()> {
     let interrupt = Interrupt::install()?;
     let cluster = LocalRailway::open(&arguments)?;
-    let mut display = Display::new(io::stdout(), cluster.directories.len());
+    let mut display = Display::new(get_stdout(), cluster.directories.len());
     display.print_introduction(&cluster)?;
     let directory = &cluster.directories[0];
     let mut replicas = Replicas::start(&std::env::current_exe()?, &cluster.directories)?;

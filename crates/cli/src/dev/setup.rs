@@ -1,7 +1,6 @@
 //! Creates or reopens the directory of `vumara dev`.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -224,7 +223,7 @@ fn create_railway(
     // Any layout that `init` accepts without control must run.
     let control_obstacle = find_control_obstacle(&layout);
     if let Some(obstacle) = &control_obstacle {
-        writeln!(io::stderr(), "Switch control is off: {obstacle}.")?;
+        print_diagnostic!("Switch control is off: {obstacle}.");
     }
     let controls_switches = control_obstacle.is_none();
     let mut create_options = |layout| {

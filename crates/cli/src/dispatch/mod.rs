@@ -81,6 +81,8 @@ use configuration::KnownConfiguration;
 use execution::Execution;
 use session::Session;
 
+use crate::diagnostic::get_stdout;
+
 const UNKNOWN_RESULT_ADVICE: &str = "The last command may or may not take effect. Once the cluster \
     answers, `list` or a `show-` command settles it and shows the state.";
 
@@ -128,7 +130,7 @@ pub fn run(mut arguments: Arguments) -> Result<ExitCode> {
         true => format_json(&report.to_json(action.has_reasons()))?,
         false => report.format_text(),
     };
-    let (status, print_result) = (report.status, io::stdout().write_all(text.as_bytes()));
+    let (status, print_result) = (report.status, get_stdout().write_all(text.as_bytes()));
     if let Some(error) = &execution.failure {
         print_diagnostic!("error: {error:#}");
         print_diagnostic!("{UNKNOWN_RESULT_ADVICE}");

@@ -1,6 +1,6 @@
 //! `vumara keys list`
 
-use std::io::{self, BufWriter, Write};
+use std::io::{BufWriter, Write};
 
 use anyhow::Result;
 use vumara_authority::DispatcherId;
@@ -10,6 +10,7 @@ use vumara_protocol::DeviceClass;
 
 use crate::arguments::ClusterArgument;
 use crate::console::ConsoleArguments;
+use crate::diagnostic::get_stdout;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -35,7 +36,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let (roster, layout) = (config.roster, config.load_layout()?);
     let controllers = config.list_controllers();
     let devices = console.client.list_devices(console.timeout)?;
-    let mut output = BufWriter::new(io::stdout().lock());
+    let mut output = BufWriter::new(get_stdout());
     if !arguments.json {
         writeln!(
             output,

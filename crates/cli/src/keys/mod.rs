@@ -6,7 +6,7 @@ mod renew;
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -18,6 +18,7 @@ use vumara_config::{
 use vumara_protocol::{DeviceClass, DeviceId, MacKey, MasterSecret};
 
 use crate::arguments::ClusterArgument;
+use crate::diagnostic::get_stdout;
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -175,7 +176,7 @@ fn issue_keys(
             &ObserverKeys::derive(&provisioning.keys, observer),
         )?;
         return Ok(writeln!(
-            io::stdout(),
+            get_stdout(),
             "Wrote {}: observer={observer}",
             output.display()
         )?);
@@ -289,7 +290,7 @@ fn issue_keys(
         write_device_keys(writer, config.cluster_id, keys)
     })?;
     Ok(writeln!(
-        io::stdout(),
+        get_stdout(),
         "Wrote {}: device_count={} generation={generation}",
         output.display(),
         generations.len()

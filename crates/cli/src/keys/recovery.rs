@@ -1,6 +1,6 @@
 //! `vumara keys create-recovery` and `vumara keys replace-recovery`
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -9,6 +9,7 @@ use vumara_recovery::{create_first_keys, replace_recovery_keys};
 
 use super::ProvisioningArguments;
 use crate::arguments::ClusterArgument;
+use crate::diagnostic::get_stdout;
 use crate::recover::{RecoveryKeyArguments, write_signing_report};
 
 #[derive(clap::Args)]
@@ -36,7 +37,7 @@ pub fn create_keys(arguments: CreationArguments) -> Result<()> {
     let provisioning_file = arguments.provisioning.get_path(&config);
     create_first_keys(&config, &provisioning_file, &arguments.output)?;
     Ok(writeln!(
-        io::stdout(),
+        get_stdout(),
         "Move each key in {} to a different person.\n\
          Give the new {} to every replica, device, console and observer. A device or observer trusts \
          any lost keys until it starts with that file. Clients before version 0.4.0 refuse it.",
@@ -53,7 +54,7 @@ pub fn replace_keys(arguments: ReplacementArguments) -> Result<()> {
     })?;
     let key_files = arguments.keys.list_files(&config);
     let report = replace_recovery_keys(&config, &log, &key_files, &arguments.output)?;
-    let output = &mut io::stdout().lock();
+    let output = &mut get_stdout();
     let directory = arguments.output.display();
     writeln!(
         output,

@@ -1,6 +1,6 @@
 //! `vumara keys renew-replica`
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -9,6 +9,7 @@ use vumara_protocol::ReplicaId;
 
 use super::ProvisioningArguments;
 use crate::arguments::parse_replica;
+use crate::diagnostic::get_stdout;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -36,7 +37,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     provisioning.save_keys()?;
     write_toml(&arguments.output, Visibility::Secret, &keys)?;
     Ok(writeln!(
-        io::stdout(),
+        get_stdout(),
         "Wrote {}: public_key={}",
         arguments.output.display(),
         hex::encode(public_key.0)

@@ -3,7 +3,7 @@
 mod network;
 
 use std::fmt::Display;
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
@@ -13,8 +13,10 @@ use vumara_layout::{
     FileError, GeneratorConfig, Layout, LayoutError, LayoutSummary, escape_invisible,
     generate_layout, generate_through_layout,
 };
-use vumara_layout_import::{ImportOptions, SourceFormat, import_layout};
+use vumara_layout_import::{ImportOptions, import_layout};
 use vumara_railway::count_train_capacity;
+
+use crate::diagnostic::get_stdout;
 
 pub use network::DivisionArguments;
 
@@ -144,13 +146,8 @@ pub fn select_generator(
 }
 
 fn check_file(file: &Path, is_json: bool) -> Result<()> {
-    let mut import = import_layout(file, &ImportOptions::default())?;
+    let import = import_layout(file, &ImportOptions::default())?;
     (import.layout.check_new_layout_rules()).map_err(|error| FileError::new(file, error))?;
-    if import.source_format != SourceFormat::Vumara {
-        import
-            .warnings
-            .push("`vumara init` accepts this file only after `vumara layout import`".into());
-    }
     print_findings(&import.layout, import.warnings, is_json)
 }
 
@@ -165,7 +162,7 @@ fn print_findings(layout: &Layout, mut warnings: Vec<String>, is_json: bool) -> 
         train_capacity,
         warnings,
     };
-    let mut stdout = io::stdout().lock();
+    let mut stdout = get_stdout();
     if is_json {
         return Ok(writeln!(
             stdout,

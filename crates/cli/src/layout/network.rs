@@ -1,6 +1,6 @@
 //! `vumara layout partition`, and `vumara layout check` of a network.
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -14,6 +14,8 @@ use vumara_layout::{
     escape_invisible,
 };
 use vumara_layout_import::{ImportOptions, import_layout};
+
+use crate::diagnostic::get_stdout;
 
 /// How to divide a layout.
 #[derive(clap::Args)]
@@ -153,7 +155,7 @@ fn print_findings(network: &Network, warnings: Vec<String>, is_json: bool) -> Re
         single_track_border_count: network.list_single_track_borders()?.len(),
         warnings,
     };
-    let mut stdout = io::stdout().lock();
+    let mut stdout = get_stdout();
     if is_json {
         return Ok(writeln!(
             stdout,

@@ -3,7 +3,7 @@
 mod report;
 
 use std::collections::BTreeMap;
-use std::io::{self, Write};
+use std::io::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -21,6 +21,7 @@ use vumara_recovery::{
 
 pub use self::report::write_signing_report;
 use crate::arguments::{ClusterArgument, parse_replica};
+use crate::diagnostic::get_stdout;
 use crate::init::{derive_new_addresses, resolve_address};
 
 /// That of the highest valid parameters.
@@ -130,7 +131,7 @@ enum Step {
 }
 
 fn run_step(step: Step, cluster: &ClusterArgument) -> Result<()> {
-    let stdout = &mut io::stdout().lock();
+    let stdout = &mut get_stdout();
     match step {
         Step::Collect { config, output } => {
             let report = collect_evidence(&config, &output)?;
@@ -235,7 +236,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         revocations: arguments.revoke,
     };
     let report = recover_cluster(&config, &options, &output_directory)?;
-    let output = &mut io::stdout().lock();
+    let output = &mut get_stdout();
     if let Some(tail) = &options.audit_tail {
         if !arguments.json {
             let height = tail.get_last_batch().height;

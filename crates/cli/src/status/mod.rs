@@ -4,7 +4,7 @@ mod network;
 mod releases;
 
 use std::fs;
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ use vumara_server::{Alarm, ClusterSummary};
 use vumara_service::fetch_links_from;
 
 use crate::arguments::ClusterArgument;
+use crate::diagnostic::get_stdout;
 
 /// Two samples this far apart tell a replica that is being outvoted from one that once was.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
@@ -47,7 +48,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         return network::run(network, timeout, arguments.json);
     }
     let summary = fetch_summary(arguments.cluster.load_config()?, timeout);
-    let mut output = io::stdout().lock();
+    let mut output = get_stdout();
     if arguments.json {
         writeln!(output, "{}", serde_json::to_string_pretty(&summary)?)?;
     } else {
@@ -103,7 +104,7 @@ fn verify_proof(config: &ClusterConfig, path: &Path) -> Result<()> {
         serde_json::from_str(fs::read_to_string(path)?.trim_start_matches('\u{feff}'))?;
     let replica = proof.verify(&config.to_cluster())?;
     Ok(writeln!(
-        io::stdout(),
+        get_stdout(),
         "Valid: replica {replica} signed conflicting statements in tick {}.",
         proof.first.tick
     )?)

@@ -10,6 +10,7 @@ use vumara_config::NetworkConfig;
 use vumara_server::ClusterSummary;
 
 use super::{fetch_summary, is_margin_unknown};
+use crate::diagnostic::get_stdout;
 
 #[derive(Serialize)]
 struct AreaSummary<'a> {
@@ -37,7 +38,7 @@ pub(super) fn run(network: NetworkConfig, timeout: Duration, prints_json: bool) 
                     summary: thread.join().expect("fetch_summary does not panic"),
                 }),
         );
-    let mut output = io::stdout().lock();
+    let mut output = get_stdout();
     if prints_json {
         let report = serde_json::json!({ "areas": areas });
         writeln!(output, "{}", serde_json::to_string_pretty(&report)?)?;

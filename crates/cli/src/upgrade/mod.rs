@@ -18,6 +18,8 @@ use vumara_server::{
 use vumara_service::upgrade::{FileStamp, MAX_PROGRAM_COUNT, ProgramStore};
 use vumara_storage::OsFileSystem;
 
+use crate::diagnostic::get_stdout;
+
 pub use observer::follow_upgrades;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -106,7 +108,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Arguments::Describe => serde_json::to_string(&ProgramDescription::create_own())?,
         Arguments::Trial { config } => return try_state(&config, io::stdin().lock()),
     };
-    Ok(writeln!(io::stdout(), "{line}")?)
+    Ok(writeln!(get_stdout(), "{line}")?)
 }
 
 fn load_config(path: &Path) -> Result<ReplicaConfig> {

@@ -13,7 +13,7 @@ mod resolution;
 mod summary;
 mod train;
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::process::ExitCode;
 use std::sync::mpsc;
 use std::thread;
@@ -34,6 +34,7 @@ use super::order::RANDOM_IDS;
 use super::selection::{AreaScope, Selection};
 use super::{Arguments, check_print_result, format_json};
 use crate::console::Status;
+use crate::diagnostic::get_stdout;
 
 /// What the areas' threads share.
 struct NetworkOrder<'a> {
@@ -90,7 +91,7 @@ pub fn run(
     let mut print_result = Ok(());
     let mut print_text = |text: String| {
         if print_result.is_ok() {
-            print_result = io::stdout().write_all(text.as_bytes());
+            print_result = get_stdout().write_all(text.as_bytes());
         }
     };
     let mut print_report = |report: &mut AreaReport<'_>| {
