@@ -241,10 +241,10 @@ groups:
       - alert: VumaraDevicesUnserved
         expr: >-
           max by (cluster) (vumara_observer_active_sensors{job="vumara-observer"})
-          < 0.9 * max by (cluster) (max_over_time(vumara_observer_active_sensors{job="vumara-observer"}[10m]))
-          or max by (cluster) (vumara_observer_active_trains{job="vumara-observer"})
-          < 0.9 * max by (cluster) (max_over_time(vumara_observer_active_trains{job="vumara-observer"}[2m]))
+          < 0.9 * max by (cluster) (vumara_observer_sensors{job="vumara-observer"})
+          or max by (cluster) (vumara_observer_silent_trains{job="vumara-observer"})
+          > 0.1 * max by (cluster) (vumara_observer_registered_trains{job="vumara-observer"})
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: Over 10% of the sensors or trains are no longer served.
+          summary: Over 10% of the sensors, or of the trains that hold blocks, are not served.

@@ -38,7 +38,8 @@ tests:
       - {series: 'vumara_observer_labels_disputed{job="vumara-observer", cluster="a", instance="o"}', values: 0x40}
       - {series: 'vumara_observer_sensors{job="vumara-observer", cluster="a", instance="o"}', values: 100x40}
       - {series: 'vumara_observer_active_sensors{job="vumara-observer", cluster="a", instance="o"}', values: 100x40}
-      - {series: 'vumara_observer_active_trains{job="vumara-observer", cluster="a", instance="o"}', values: 100x40}
+      - {series: 'vumara_observer_registered_trains{job="vumara-observer", cluster="a", instance="o"}', values: 100x40}
+      - {series: 'vumara_observer_silent_trains{job="vumara-observer", cluster="a", instance="o"}', values: 0x40}
     promql_expr_test:
       - expr: count by (alertname, cluster, instance, peer) (ALERTS{alertstate="firing"})
         eval_time: 9m
@@ -165,15 +166,25 @@ tests:
         eval_time: 9m
         exp_samples:
           - {labels: '{alertname="VumaraSwitchesFailed", cluster="a"}', value: 1}
-  - name: trains that are no longer served
+  - name: devices that are not served, unlike trains that have left and sensors that are retired
     interval: 15s
     input_series:
-      - {series: 'vumara_observer_active_trains{job="vumara-observer", cluster="a", instance="o"}', values: 100x32 50x8}
+      - {series: 'vumara_observer_registered_trains{job="vumara-observer", cluster="a", instance="o"}', values: 100x40}
+      - {series: 'vumara_observer_silent_trains{job="vumara-observer", cluster="a", instance="o"}', values: 0x32 50x8}
+      - {series: 'vumara_observer_registered_trains{job="vumara-observer", cluster="left", instance="o"}', values: 2x32 1x8}
+      - {series: 'vumara_observer_active_trains{job="vumara-observer", cluster="left", instance="o"}', values: 2x32 1x8}
+      - {series: 'vumara_observer_silent_trains{job="vumara-observer", cluster="left", instance="o"}', values: 0x40}
+      - {series: 'vumara_observer_sensors{job="vumara-observer", cluster="retired", instance="o"}', values: 100x32 50x8}
+      - {series: 'vumara_observer_active_sensors{job="vumara-observer", cluster="retired", instance="o"}', values: 100x32 50x8}
+      - {series: 'vumara_observer_registered_trains{job="vumara-observer", cluster="gradual", instance="o"}', values: 100x40}
+      - {series: 'vumara_observer_active_trains{job="vumara-observer", cluster="gradual", instance="o"}', values: 100-1x40}
+      - {series: 'vumara_observer_silent_trains{job="vumara-observer", cluster="gradual", instance="o"}', values: 0+1x40}
     promql_expr_test:
       - expr: count by (alertname, cluster, instance, peer) (ALERTS{alertstate="firing", alertname=~"Vumara(DevicesUnserved)"})
         eval_time: 9m
         exp_samples:
           - {labels: '{alertname="VumaraDevicesUnserved", cluster="a"}', value: 1}
+          - {labels: '{alertname="VumaraDevicesUnserved", cluster="gradual"}', value: 1}
   - name: broken links, and a replica that only claims to work
     interval: 15s
     input_series:

@@ -12,5 +12,9 @@
 **A warning left both copies usable.** The console that sees the conflict, or cannot repeat the check, now stops the blocks that its change has added, and exits with 1. Their sensors get keys only afterwards.
 The test is `two_areas_that_confirm_the_same_track_at_once_can_use_only_one_copy`.
 
-That leaves a console which dies between its confirmation and this check: `two_areas_can_use_only_one_copy_if_a_console_dies_after_its_confirmation` is an expected failure. A refusal in advance is possible, and was not built. A console would
-upload all but the last byte, and then read the other areas' proposals. That needs a new query without keys, since a dispatcher is a guest only in neighbours, and areas of 0.4.0 would not answer it.
+**That left a console which died before the check, or whose download failed.** The latter checked its old layout, and exited with 0. The replicas now impose the stop with the change itself
+(`ChangeChecks::first_stop_id`), and the console lifts it after the check. The tests are `two_areas_can_use_only_one_copy_if_a_console_dies_after_its_confirmation`,
+`a_console_that_cannot_download_its_change_fails_and_leaves_the_track_stopped` and `a_change_stops_its_added_blocks_or_is_refused`.
+
+- **Rejected:** Reading the other areas' proposals needs a query without keys. A check in `keys issue` runs offline, on stored layouts. A stop in advance cannot name a block that does not exist.
+- **Cost:** Replicas of 0.4.0 do not know the command, so an area adds track with the console of its own release.

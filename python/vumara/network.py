@@ -1,12 +1,13 @@
 """The areas of a network, and the paths through them, as in docs/areas.md."""
 
 import os
+import re
 import tomllib
 from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 from .chain import load_cluster
 from .config import (
@@ -24,6 +25,9 @@ from .layout import Border, Topology
 from .layout_changes import load_current_topology
 
 MAX_AREA_COUNT = 256
+MAX_AREA_NAME_BYTES = 64
+# `\w` lacks the vowel signs of many scripts, which are letters too.
+AREA_NAME = re.compile(r"(?![-_])(?:[-\w]|[^\x00-\x7f])+")
 
 NetworkSegment: TypeAlias = tuple[int, int]
 """An area's index, and a segment of its layout."""
@@ -72,6 +76,21 @@ class Network:
         return entered.topology.borders.get(entry_boundary) == expected
 
 
+def _check_entries(entries: Any) -> None:
+    for index, entry in enumerate(entries):
+        check_fields(entry, ("name", "cluster_id", "cluster_file", "guests"))
+        name = entry["name"]
+        is_valid = isinstance(name, str) and AREA_NAME.fullmatch(name) and name.isprintable()
+        if not is_valid or len(name.encode()) > MAX_AREA_NAME_BYTES:
+            raise ValueError(
+                f"areas[{index}].name={name!r} must have 1 to {MAX_AREA_NAME_BYTES} bytes of"
+                " letters, digits, `-` and `_`, and begin with a letter or digit"
+            )
+        for home in entry.get("guests", {}):
+            if all(other["name"] != home for other in entries):
+                raise ValueError(f"areas[{index}].guests has {home!r}, which is no area's name")
+
+
 def load_network(path: str | os.PathLike[str]) -> Network:
     """Read a `network.toml` file, or the one in the directory `path`, and its areas' files."""
     file = Path(path, "network.toml") if Path(path).is_dir() else Path(path)
@@ -82,8 +101,8 @@ def load_network(path: str | os.PathLike[str]) -> Network:
         check_fields(table, ("format_version", "areas"))
         if not 1 <= len(table["areas"]) <= MAX_AREA_COUNT:
             raise ValueError(f"areas has {len(table['areas'])} entries, not 1 to {MAX_AREA_COUNT}")
+        _check_entries(table["areas"])
         for entry in table["areas"]:
-            check_fields(entry, ("name", "cluster_id", "cluster_file", "guests"))
             cluster = load_cluster(file.parent / entry["cluster_file"])
             if parse_hex("cluster_id", entry["cluster_id"], 16) != cluster.cluster_id:
                 raise ValueError(
@@ -91,7 +110,10 @@ def load_network(path: str | os.PathLike[str]) -> Network:
                     f" {cluster.cluster_id.hex()} in its cluster file"
                 )
             areas.append(Area(entry["name"], cluster, load_current_topology(cluster)))
-        names, ids = {area.name for area in areas}, {area.cluster.cluster_id for area in areas}
+        names, ids = (
+            {area.name.lower() for area in areas},
+            {area.cluster.cluster_id for area in areas},
+        )
         if min(len(names), len(ids)) < len(areas):
             raise ValueError("two areas have the same name or cluster_id")
     return Network(tuple(areas))

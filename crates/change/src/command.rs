@@ -3,7 +3,10 @@
 use crate::{Change, Link, SignedLink, TrackState};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
-use vumara_authority::{BlockId, ChangeConflict, Encoding, Layout, RestrictionId, TrainId};
+use vumara_authority::{
+    BlockId, ChangeConflict, Encoding, Layout, MAX_RESTRICTION_BLOCK_COUNT, Restriction,
+    RestrictionId, TrainId,
+};
 use vumara_protocol::{AnswerCertificate, DeviceId, MAX_COMMAND_BYTES};
 
 /// The bytes of an encoded change in one command or reply.
@@ -61,6 +64,27 @@ pub struct ChangeChecks {
     /// Whether a later recovery knows the change's time limits. Otherwise it is refused if they need a
     /// longer fence than all earlier ones.
     pub has_fence_record: bool,
+    /// The console has yet to check the added blocks against other areas. With the change, the replicas
+    /// impose [`Self::list_stops`] as the dispatcher's own, which stay if the console fails.
+    pub first_stop_id: Option<RestrictionId>,
+}
+
+impl ChangeChecks {
+    /// Returns the stops on the blocks that `change` adds, with consecutive identifiers.
+    pub fn list_stops(&self, change: &Change) -> Vec<(RestrictionId, Restriction)> {
+        let Some(RestrictionId(first_id)) = self.first_stop_id else {
+            return Vec::new();
+        };
+        let block_count = change.amendment.device_counts[0];
+        let first_block = block_count.saturating_sub(change.layout.added_blocks.len() as u32);
+        let added_blocks = Vec::from_iter((first_block..block_count).map(BlockId));
+        let create_stop = |(index, blocks): (u32, &[BlockId])| {
+            let (id, blocks) = (RestrictionId(first_id.wrapping_add(index)), blocks.to_vec());
+            (id, Restriction::StopBlocks { blocks })
+        };
+        let parts = added_blocks.chunks(MAX_RESTRICTION_BLOCK_COUNT);
+        (0..).zip(parts).map(create_stop).collect()
+    }
 }
 
 impl ClusterCommand {
@@ -309,6 +333,11 @@ pub enum ChangeRefusal {
         block.0
     )]
     UnseenRestriction { id: RestrictionId, block: BlockId },
+    #[error(
+        "the stop on the added blocks would exceed max_restrictions_per_dispatcher, or its identifier is \
+         in use; lift a restriction, or confirm the change again"
+    )]
+    StopUnavailable,
 }
 
 impl ChangeRefusal {

@@ -106,3 +106,18 @@ fn follower_of_a_stopped_observer_exits_when_its_reader_closes_the_pipe() {
     assert!((BufReader::new(reader).lines()).any(|line| line.unwrap().contains("progress")));
     wait_until("the follower exits", || follower.poll_exit().is_some());
 }
+
+#[test]
+fn follower_says_that_it_waits_for_a_height_beyond_the_log() {
+    let cluster = LocalCluster::start();
+    let _observer = cluster.start_observer();
+    cluster.wait_for_audit_height(1);
+    let mut command = Command::new(BINARY);
+    command.args(["audit", "export", "--follow", "--from-height=99999999"]);
+    command.arg("--cluster").arg(&cluster.directory.0);
+    let log_path = cluster.directory.0.join("follower.log");
+    let follower = ChildProcess::spawn(command, &log_path, &[]).unwrap();
+    wait_until("the follower says that it waits", || {
+        (follower.read_log_tail()).contains("until it reaches --from-height=99999999")
+    });
+}

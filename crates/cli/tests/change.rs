@@ -205,6 +205,8 @@ fn a_train_crosses_a_split_and_a_change_of_parameters() {
 
     verify_log(&cluster, &[request_path(&mut train, &path).1], 2);
     assert!(expect_status(&cluster, "vumara audit holder --block B5b", 0).contains("train 0"));
+    let output = run_line(&cluster, "vumara audit holder --block B5");
+    support::assert_refused(&output, &[r#""B5" is retired at the end: pass --at"#]);
     let events = expect_status(&cluster, "vumara audit export --block B5", 0);
     assert!(events.contains(r#""closure":{"blocks":[5]}"#), "{events}");
     assert!(expect_status(&cluster, "vumara audit export", 0).contains("propose_change"));

@@ -1,5 +1,7 @@
 //! `vumara layout`, run as a process.
 
+mod support;
+
 use std::path::Path;
 use std::process::{Command, Output};
 
@@ -113,4 +115,31 @@ fn init_accepts_the_source_of_an_import() {
         read_findings(directory.path(), "check cluster/layout.bin --json")["digest"],
         read_findings(directory.path(), "check line.osm.pbf --json")["digest"]
     );
+}
+
+#[test]
+fn errors_name_the_kind_of_a_wrong_directory_file_or_identifier() {
+    let directory = tempfile::tempdir().unwrap();
+    let run_line = |line: &str| support::run_vumara(directory.path(), line.split(' '));
+    let write_file = |name, bytes| std::fs::write(directory.path().join(name), bytes).unwrap();
+    let output = run_line("init --sensor-count=3000 --area-count=2 --output=network");
+    assert!(output.status.success(), "{output:?}");
+    write_file("line.osm.pbf", hex::decode(SHORT_LINE_PBF).unwrap());
+    let border =
+        r#"{"name": "a", "x_m": 0, "y_m": 0, "border": {"name": "b", "cluster_id": "west"}}"#;
+    let layout =
+        format!(r#"{{"format": "vumara-layout", "version": 4, "boundaries": [{border}]}}"#);
+    write_file("border.json", layout.into_bytes());
+    for (line, expected) in [
+        ("backup network --output=saved", "this is a network"),
+        ("layout check network/area-0", "is one cluster"),
+        ("layout check network/area-0/cluster.toml", "is one cluster"),
+        ("layout check border.json", "32 hexadecimal digits"),
+        (
+            "change prepare --cluster=network/area-0 --layout=line.osm.pbf --output=a.change",
+            "convert it with `vumara layout import`",
+        ),
+    ] {
+        support::assert_refused(&run_line(line), &[expected]);
+    }
 }

@@ -240,7 +240,7 @@ fn a_block_whose_switch_changes_is_replaced_and_gets_another_controller() {
     for (line, expected) in [
         ("change prepare --control-switches", "already on"),
         ("change prepare --add-controllers", "nothing differs"),
-        ("keys issue --controller=West", "has no controller"),
+        ("keys issue --controller=West", "the block has no switches"),
         ("keys issue --dispatcher=8", "is a switch controller"),
     ] {
         let arguments = line

@@ -129,6 +129,12 @@ impl ClusterConfig {
         } else {
             path.to_owned()
         };
+        let network_file = path.with_file_name(crate::NetworkDirectory::NETWORK_FILE);
+        if path.ends_with(ClusterDirectory::CLUSTER_FILE) && !path.exists() && network_file.exists()
+        {
+            let message = "this is a network: pass the directory of one area";
+            return Err(ConfigError::new(&network_file, message));
+        }
         let content = read_toml(&path, Visibility::Public)?;
         let config = Self { path, ..content };
         config.validate()?;

@@ -15,8 +15,19 @@ pub struct Border {
     /// Unique in a layout, and equal in the neighbouring area's.
     pub name: String,
     /// The `cluster_id` of the neighbouring area.
-    #[serde(with = "hex")]
+    #[serde(
+        serialize_with = "hex::serialize",
+        deserialize_with = "parse_cluster_id"
+    )]
     pub cluster_id: [u8; 16],
+}
+
+fn parse_cluster_id<'de, D: serde::Deserializer<'de>>(input: D) -> Result<[u8; 16], D::Error> {
+    let text = <String as Deserialize>::deserialize(input)?;
+    hex::FromHex::from_hex(&text).map_err(|_| {
+        let expected = &"the 32 hexadecimal digits in the area's cluster.toml";
+        serde::de::Error::invalid_value(serde::de::Unexpected::Str(&text), expected)
+    })
 }
 
 impl Layout {

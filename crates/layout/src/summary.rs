@@ -4,7 +4,7 @@ use serde::Serialize;
 
 use crate::{BlockId, Layout};
 
-/// Counts that describe a layout.
+/// Counts that describe a layout, without its retired blocks.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct LayoutSummary {
     /// Blocks, and therefore sensors.
@@ -33,33 +33,22 @@ impl Layout {
     /// Computes the summary, in linear time.
     pub fn summarize(&self) -> LayoutSummary {
         let component_sizes = self.list_component_sizes();
-        let sides = self.entered_blocks.chunks(2);
+        let is_live = |block| self.contains_block(block) && !self.is_retired(block);
+        let is_track_end =
+            |sides: &&[u32]| sides.iter().filter(|&&it| is_live(BlockId(it))).count() == 1;
+        let blocks = || self.iter_live_blocks();
         LayoutSummary {
-            block_count: self.block_count(),
-            segment_count: self.segment_count(),
-            junction_block_count: self
-                .blocks()
-                .filter(|&block| self.block_links(block).len() > 1)
+            block_count: blocks().count() as u32,
+            segment_count: blocks().flat_map(|it| self.block_segments(it)).count() as u32,
+            junction_block_count: blocks()
+                .filter(|&it| self.block_links(it).len() > 1)
                 .count(),
-            platform_count: self
-                .blocks()
-                .filter(|&block| self.is_platform(block))
-                .count(),
-            track_end_count: sides
-                .filter(|sides| {
-                    sides
-                        .iter()
-                        .filter(|&&block| self.contains_block(BlockId(block)))
-                        .count()
-                        == 1
-                })
-                .count(),
+            platform_count: blocks().filter(|&it| self.is_platform(it)).count(),
+            track_end_count: self.entered_blocks.chunks(2).filter(is_track_end).count(),
             component_count: component_sizes.len(),
             largest_component_block_count: component_sizes.into_iter().max().unwrap_or(0),
-            total_length_m: self
-                .lengths_m
-                .iter()
-                .map(|&length_m| u64::from(length_m))
+            total_length_m: blocks()
+                .map(|it| u64::from(self.lengths_m[it.index()]))
                 .sum(),
             route_count: self.routes.len(),
             digest: blake3::Hash::from(self.digest()).to_string(),
@@ -70,7 +59,7 @@ impl Layout {
         let mut is_visited = vec![false; self.block_count() as usize];
         let mut sizes = Vec::new();
         let mut stack = Vec::new();
-        for start in self.blocks() {
+        for start in self.iter_live_blocks() {
             let mut size = 0;
             stack.push(start);
             while let Some(block) = stack.pop() {

@@ -64,6 +64,9 @@ fn a_split_retires_one_block_and_keeps_the_other_identifiers() {
     assert_eq!(propose_successions(&before, &change), [expected]);
     assert_eq!(after.compute_change(&target), Default::default());
     assert_eq!(after.compute_change(&after), Default::default());
+    let [mut summary, expected] = [after, target].map(|it| it.summarize());
+    summary.digest.clone_from(&expected.digest);
+    assert_eq!(summary, expected);
 }
 
 #[test]

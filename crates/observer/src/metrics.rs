@@ -6,7 +6,7 @@ use vumara_config::ClusterConfig;
 
 use crate::activity::ActiveDevices;
 use crate::changes::list_retired_blocks;
-use crate::dashboard::SwitchCounts;
+use crate::dashboard::{SwitchCounts, TrainCounts};
 use crate::follower::FollowerStatus;
 
 /// Returns the OpenMetrics text.
@@ -14,6 +14,7 @@ pub fn encode_metrics(
     config: &ClusterConfig,
     status: &FollowerStatus,
     devices: ActiveDevices,
+    trains: TrainCounts,
     switches: SwitchCounts,
     fault_margin: Option<i32>,
 ) -> String {
@@ -65,6 +66,16 @@ pub fn encode_metrics(
             "active_trains",
             "Trains with an executed input within report_max_age_ms",
             devices.train_count,
+        ),
+        (
+            "registered_trains",
+            "Trains that hold blocks",
+            trains.registered_count,
+        ),
+        (
+            "silent_trains",
+            "Trains that hold blocks, are not being removed, and have had no request within permission_lifetime_ms",
+            trains.silent_count,
         ),
         (
             "failed_switches",

@@ -1,6 +1,7 @@
 //! Selects the epochs of an audit log.
 
 use std::path::{Path, PathBuf};
+use std::sync::Once;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -145,8 +146,16 @@ impl EpochArguments {
             Some(config) => self.open_epoch(&path, config)?,
             None => self.open_log()?,
         };
+        let notice = Once::new();
         loop {
-            let next_epoch = log.follow_changes(start, &mut visit, &wait)?;
+            let next_epoch = log.follow_changes(start, &mut visit, |timeout, last_height| {
+                if let FeedStart::Height(height) = start
+                    && height > last_height + 1
+                {
+                    notice.call_once(|| print_diagnostic!("note: the log ends at height={last_height}, so nothing is printed until it reaches --from-height={height}"));
+                }
+                wait(timeout)
+            })?;
             let (path, configs) = self.resolve_epochs()?;
             ensure!(
                 configs.iter().any(|it| it.epoch == next_epoch),

@@ -112,10 +112,20 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             let checks = ChangeChecks {
                 next_serial_number,
                 has_fence_record: next_ms > current_ms,
+                first_stop_id: network.choose_stop_id(&config, &change)?,
             };
             let status = confirm_change(&mut console, &mut config, &change, checks)?;
             if status == Status::Applied {
-                network.check_applied_change(&mut console, &config, &change, &console_arguments)?;
+                network.check_applied_change(
+                    &mut console,
+                    &config,
+                    &change,
+                    checks,
+                    &console_arguments,
+                )?;
+            } else if status == Status::Unknown && checks.first_stop_id.is_some() {
+                let advice = network::describe_pending_check(&change, checks);
+                writeln!(get_stdout(), "If it is: {advice}.")?;
             }
             return Ok(status.to_exit_code());
         }

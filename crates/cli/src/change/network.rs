@@ -5,12 +5,9 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use vumara_authority::{
-    BlockId, Command, CommandRefusal, CommandReply, MAX_RESTRICTION_BLOCK_COUNT, Restriction,
-    RestrictionId,
-};
-use vumara_change::Change;
+use anyhow::{Context, Result, ensure};
+use vumara_authority::{Command, CommandRefusal, CommandReply, RestrictionId};
+use vumara_change::{Change, ChangeChecks};
 use vumara_config::{ClusterConfig, ClusterDirectory, NetworkConfig, NetworkDirectory};
 use vumara_layout::Layout;
 use vumara_service::raise_open_file_limit;
@@ -97,34 +94,60 @@ impl Arguments {
         })
     }
 
+    /// Returns [`ChangeChecks::first_stop_id`]. Only a network needs that stop.
+    pub fn choose_stop_id(
+        &self,
+        cluster: &ClusterConfig,
+        change: &Change,
+    ) -> Result<Option<RestrictionId>> {
+        let is_needed =
+            !change.layout.added_blocks.is_empty() && self.load_config(cluster)?.is_some();
+        Ok(is_needed.then(|| RestrictionId(rand::random_range(RANDOM_IDS))))
+    }
+
     /// Checks the network again once `cluster` has published `change`. Areas exchange no messages, so
     /// two can change at once, but then at least one of the two consoles sees both changes here.
-    /// Unless the network fits, it stops the added blocks, and fails.
+    /// Only if the network fits, it lifts the stops that `checks` had the replicas impose.
     pub fn check_applied_change(
         &self,
         console: &mut Console,
         cluster: &ClusterConfig,
         change: &Change,
+        checks: ChangeChecks,
         arguments: &ConsoleArguments,
     ) -> Result<()> {
-        if !change.has_layout_change() {
-            return Ok(());
-        }
-        let Err(error) = (self.update_other_areas(cluster, change, arguments))
-            .and_then(|()| self.check_layout(cluster, cluster.load_layout()?, 0))
-        else {
-            return Ok(());
+        let mut check_and_lift = || {
+            if !change.has_layout_change() || self.load_config(cluster)?.is_none() {
+                return Ok(());
+            }
+            let number = change.amendment.number;
+            ensure!(
+                cluster.number() >= number,
+                "configuration_number={number} is not downloaded"
+            );
+            self.update_other_areas(cluster, change, arguments)?;
+            self.check_layout(cluster, cluster.load_layout()?, 0)?;
+            for (id, _) in checks.list_stops(change) {
+                let command = Command::Lift { id };
+                let reply = (console.client.send_command(&command, console.timeout)?).reply;
+                ensure!(
+                    matches!(
+                        reply,
+                        CommandReply::Applied
+                            | CommandReply::Refused(CommandRefusal::UnknownRestriction)
+                    ),
+                    "expected restriction={} to be lifted, but got {reply:?}",
+                    id.0
+                );
+            }
+            Ok(())
         };
-        let protection = match stop_added_blocks(console, change) {
-            Ok(ids) => format!("restrictions={ids:?} stop the added blocks: lift them only"),
-            Err(error) => format!(
-                "the added blocks may NOT be stopped ({error:#}): stop them now, and use them only"
-            ),
-        };
-        Err(error.context(format!(
-            "the change is applied, but another area may have changed meanwhile; {protection} once \
-             `vumara layout check` accepts the network"
-        )))
+        check_and_lift().with_context(|| {
+            format!(
+                "the change is applied, but another area may have changed meanwhile. {}",
+                describe_pending_check(change, checks)
+            )
+        })
     }
 
     /// Checks the network in which `cluster` has applied `change`, if that has a layout.
@@ -174,34 +197,15 @@ impl Arguments {
     }
 }
 
-/// Imposes stops on the blocks that the applied `change` has added, and returns their identifiers.
-fn stop_added_blocks(console: &mut Console, change: &Change) -> Result<Vec<u32>> {
-    let block_count = change.amendment.device_counts[0];
-    let first_block = block_count - change.layout.added_blocks.len() as u32;
-    let added_blocks = Vec::from_iter((first_block..block_count).map(BlockId));
-    let mut ids = Vec::new();
-    for blocks in added_blocks.chunks(MAX_RESTRICTION_BLOCK_COUNT) {
-        loop {
-            let id = rand::random_range(RANDOM_IDS);
-            let command = Command::ImposeWithReason {
-                id: RestrictionId(id),
-                restriction: Restriction::StopBlocks {
-                    blocks: blocks.to_vec(),
-                },
-                reason: "Another area may have added this track".into(),
-            };
-            match console
-                .client
-                .send_command(&command, console.timeout)?
-                .reply
-            {
-                CommandReply::Imposed(_) => break ids.push(id),
-                CommandReply::Refused(CommandRefusal::IdentifierInUse) => {}
-                reply => bail!("expected a stop to be imposed, but got {reply:?}"),
-            }
-        }
+/// Says how to finish the check that follows a confirmation.
+pub fn describe_pending_check(change: &Change, checks: ChangeChecks) -> String {
+    let check = "Run `vumara change sync` in every area, and `vumara layout check` on the network";
+    match Vec::from_iter(checks.list_stops(change).iter().map(|(id, _)| id.0)) {
+        ids if ids.is_empty() => check.to_owned(),
+        ids => format!(
+            "{check}. If that passes, lift restrictions={ids:?}, which stop the added blocks"
+        ),
     }
-    Ok(ids)
 }
 
 #[cfg(test)]

@@ -132,6 +132,10 @@ impl Devices {
             let block = (layout.find_block(name)).with_context(|| {
                 format!("--controller {name:?} is not the name of a block in the layout")
             })?;
+            ensure!(
+                !layout.block_switches(block).is_empty(),
+                "--controller {name:?}: the block has no switches"
+            );
             find_device(block).with_context(|| {
                 format!("--controller {name:?}: the block has no controller: {advice}")
             })

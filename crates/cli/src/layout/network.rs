@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use vumara_config::{
-    NetworkConfig, NetworkDirectory, Visibility, read_partition, read_toml, write_partition,
-    write_toml,
+    ClusterDirectory, NetworkConfig, NetworkDirectory, Visibility, read_partition, read_toml,
+    write_partition, write_toml,
 };
 use vumara_layout::{
     AreaBlocks, Assignment, Layout, LayoutSummary, MAX_AREA_COUNT, Network, Partition,
@@ -113,6 +113,13 @@ pub fn run_partition(arguments: &PartitionArguments) -> Result<()> {
 
 /// Checks a network of clusters, with their changes, or a partition.
 pub fn check_network(path: &Path, is_json: bool) -> Result<()> {
+    let cluster_file = path.join(ClusterDirectory::CLUSTER_FILE);
+    ensure!(
+        !path.ends_with(ClusterDirectory::CLUSTER_FILE)
+            && (!cluster_file.exists() || path.join(NetworkDirectory::NETWORK_FILE).exists()),
+        "{} is one cluster: pass its network, or the output of `vumara change export-layout`",
+        path.display()
+    );
     let network = match path.ends_with(NetworkDirectory::PARTITION_FILE)
         || path.join(NetworkDirectory::PARTITION_FILE).exists()
     {

@@ -5,8 +5,11 @@ use super::clock::convert_to_logical_time;
 use super::current::list_retired_flags;
 use super::rules_version::RulesVersion;
 use crate::{ExecutionError, Implementation};
-use vumara_authority::Restriction::{Closure, SpeedLimit, StopBlocks};
-use vumara_authority::{BlockId, CommandHeader, Recovery, RestrictionRecord, Snapshot};
+use vumara_authority::Restriction::{self, Closure, SpeedLimit, StopBlocks};
+use vumara_authority::{
+    BlockId, Command, CommandHeader, DispatcherId, Recovery, RestrictionId, RestrictionRecord,
+    Snapshot,
+};
 use vumara_change::{
     Change, ChangeChecks, ChangeRefusal, ClusterCommand, ClusterReply, CommandContext,
     DEVICE_PAGE_LENGTH, DeviceSummary, Transition,
@@ -36,7 +39,7 @@ impl CurrentState {
                 bytes,
                 ..
             } => match configurations.add_part(context, window_ms, byte_count, offset, &bytes) {
-                Ok(transition) => self.apply_transition(transition, checks)?,
+                Ok(transition) => self.apply_transition(header, transition, checks)?,
                 Err(reply) => *reply,
             },
             ClusterCommand::ShowConfiguration => configurations.show_configuration(batch),
@@ -50,6 +53,7 @@ impl CurrentState {
 
     fn apply_transition(
         &mut self,
+        header: &CommandHeader,
         transition: Transition,
         checks: ChangeChecks,
     ) -> Result<ClusterReply, ExecutionError> {
@@ -64,8 +68,10 @@ impl CurrentState {
             // Consoles of 0.4.0 can decode this refusal.
             return Ok(ClusterReply::Refused(ChangeRefusal::InvalidParameters));
         }
+        let stops = checks.list_stops(change);
         if let Err(refusal) = (self.check_removed_track(change))
             .and_then(|()| self.check_seen_restrictions(change, checks))
+            .and_then(|()| self.check_stops(header.session.dispatcher, change, &stops))
         {
             return Ok(ClusterReply::Refused(refusal));
         }
@@ -84,7 +90,40 @@ impl CurrentState {
         self.table = self.table.resize(self.roster.device_count());
         let answer_count = self.roster.device_count() - self.roster.initial_counts()[0];
         self.last_answers.resize(answer_count as usize, None);
+        // No train holds an added block, so the watcher has none to notify.
+        for (id, restriction) in stops {
+            let reason = "Added track, not yet checked against other areas".into();
+            let command = Command::ImposeWithReason {
+                id,
+                restriction,
+                reason,
+            };
+            let reply = self.authority.apply_command(header, &command);
+            if let Some(monitor) = &mut self.monitor {
+                monitor.check_command(header.session.dispatcher, &command, &reply)?;
+            }
+        }
         Ok(self.configurations.show_configuration(self.last_batch))
+    }
+
+    /// Makes checks 4 and 5 of `Impose` for `stops` in advance, since a change cannot be undone.
+    fn check_stops(
+        &self,
+        owner: DispatcherId,
+        change: &Change,
+        stops: &[(RestrictionId, Restriction)],
+    ) -> Result<(), ChangeRefusal> {
+        if stops.is_empty() {
+            return Ok(());
+        }
+        let records = self.authority.export_snapshot().restrictions;
+        let owned_count = records.iter().filter(|it| it.owner == owner).count();
+        let max_count = change.amendment.parameters.max_restrictions_per_dispatcher as usize;
+        let is_used = |id| records.binary_search_by_key(&id, |it| it.id).is_ok();
+        match owned_count + stops.len() > max_count || stops.iter().any(|it| is_used(it.0)) {
+            true => Err(ChangeRefusal::StopUnavailable),
+            false => Ok(()),
+        }
     }
 
     /// Completes the check that the successions of `change` are total. Any added block can be

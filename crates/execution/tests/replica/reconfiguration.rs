@@ -44,8 +44,8 @@ impl Fixture {
             replica: replica.populate(),
             sequences: BTreeMap::new(),
             checks: ChangeChecks {
-                next_serial_number: None,
                 has_fence_record: true,
+                ..ChangeChecks::default()
             },
         }
     }
@@ -902,6 +902,32 @@ fn a_change_is_refused_if_it_ends_a_restriction_that_its_console_has_not_seen() 
     );
     fixture.checks.next_serial_number = Some(2);
     fixture.apply_change(&change);
+}
+
+#[test]
+fn a_change_stops_its_added_blocks_or_is_refused() {
+    for name in ["tables", "records", "bitsets", "relations"] {
+        let mut fixture = Fixture::start(Implementation::find(name).unwrap());
+        fixture.close_block(1, 1);
+        let mut change = prepare_addition(&fixture, Vec::new());
+        let refusal = ClusterReply::Refused(ChangeRefusal::StopUnavailable);
+        fixture.checks.first_stop_id = Some(RestrictionId(1));
+        assert_eq!(fixture.confirm_change(&change), refusal);
+
+        fixture.checks.first_stop_id = Some(RestrictionId(3));
+        let restriction = Restriction::StopAll;
+        let id = RestrictionId(2);
+        let _: CommandReply = fixture.send_command(1, &Command::Impose { id, restriction });
+        change.amendment.parameters.max_restrictions_per_dispatcher = 1;
+        assert_eq!(fixture.confirm_change(&change), refusal);
+
+        change.amendment.parameters.max_restrictions_per_dispatcher = 2;
+        fixture.apply_change(&change);
+        let snapshot = fixture.get_state().export_snapshot().unwrap();
+        let (stop, blocks) = (&snapshot.restrictions[2], vec![BlockId(8)]);
+        assert_eq!((stop.id.0, stop.owner.0), (3, 1));
+        assert_eq!(stop.restriction, Restriction::StopBlocks { blocks });
+    }
 }
 
 #[test]

@@ -260,8 +260,8 @@ impl Service {
             upgrade: None,
         };
         let checks = ChangeChecks {
-            next_serial_number: None,
             has_fence_record: true,
+            ..ChangeChecks::default()
         };
         let payload = (ClusterCommand::split_change(&change)
             .remove(0)

@@ -113,7 +113,10 @@ pub(crate) fn decode_json(bytes: &[u8]) -> Result<Layout, FormatError> {
 
 fn decode_text(bytes: &[u8]) -> Result<Cow<'_, str>, FormatError> {
     let (text, encoding, is_malformed) = encoding_rs::UTF_8.decode(bytes);
-    if is_malformed {
+    if is_malformed && bytes.starts_with(&[0]) && text.contains("OSMHeader") {
+        let message = "this is an OpenStreetMap file: convert it with `vumara layout import`";
+        return Err(FormatError::Malformed(message.into()));
+    } else if is_malformed {
         let line_number = text
             .split('\u{fffd}')
             .next()

@@ -34,12 +34,12 @@ struct Follower<'a, Visit> {
 impl AuditLog {
     /// Passes each change from `start` on to `visit`, until that fails, or the epoch has ended. It
     /// then returns the log's next epoch. A [`FeedChange::Progress`] precedes every call of
-    /// `wait`, which takes the time until the log is read again.
+    /// `wait`, which takes the time until the log is read again, and its last height.
     pub fn follow_changes(
         &self,
         start: FeedStart,
         visit: impl FnMut(&FeedLine) -> Result<()>,
-        wait: impl Fn(Duration) -> Result<()>,
+        wait: impl Fn(Duration, u64) -> Result<()>,
     ) -> Result<u32> {
         self.check_fork()?;
         let first_height = match start {
@@ -85,7 +85,7 @@ impl AuditLog {
                 }
                 None => {
                     follower.report_progress()?;
-                    wait(POLL_INTERVAL)?;
+                    wait(POLL_INTERVAL, follower.state.last_batch().height)?;
                 }
             }
         }

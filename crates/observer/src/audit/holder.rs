@@ -157,7 +157,15 @@ impl AuditLog {
         }
         let (layout, snapshot) = (&state.configuration().layout, state.export_snapshot()?);
         let Some(block) = self.find_namesake(block, layout) else {
-            bail!("no block has this name at {position}");
+            let name = self.iter_block_names().nth(block.index());
+            let state = match layout.contains_block(block) {
+                true => "retired",
+                false => "not yet added",
+            };
+            bail!(
+                "block={:?} is {state} at {position}: pass --at or --height for a time at which it exists",
+                name.unwrap_or_default()
+            );
         };
         let holding = snapshot.list_holders(layout)[block.index()]
             .filter(|holding| holding.claim != Some(ClaimKind::Withheld));

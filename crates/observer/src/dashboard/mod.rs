@@ -47,7 +47,7 @@ use crate::activity::ActivityCounter;
 use crate::follower::FollowerStatus;
 use crate::time::read_unix_time_ms;
 use frame::Frame;
-pub use frame::SwitchCounts;
+pub use frame::{SwitchCounts, TrainCounts};
 use map_layout::{LayoutResponses, MapLayout};
 pub use network::{ControlRoom, ControlRoomOptions};
 pub use routes::serve_dashboard;

@@ -71,13 +71,15 @@ impl Site for Dashboard {
                     .as_ref()
                     .map(|summary| summary.fault_margin);
                 let devices = (self.activity.lock()).count_devices(std::time::Instant::now());
+                let (trains, switches) = (self.get_frame())
+                    .map(|it| (it.count_trains(), it.switch_counts))
+                    .unwrap_or_default();
                 let text = crate::metrics::encode_metrics(
                     &self.config,
                     &self.follower.lock(),
                     devices,
-                    self.get_frame()
-                        .map(|it| it.switch_counts)
-                        .unwrap_or_default(),
+                    trains,
+                    switches,
                     fault_margin,
                 );
                 Some((vumara_service::OPEN_METRICS, text.into()))

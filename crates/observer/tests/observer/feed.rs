@@ -14,7 +14,7 @@ use crate::chain::{Chain, assert_error, get_time_ms, list_inputs};
 /// Calls `change_log` when the feed first waits, and returns the lines up to its second wait.
 fn collect_lines(chain: &Chain, start: FeedStart, change_log: impl Fn()) -> Vec<FeedLine> {
     let (mut lines, has_waited) = (Vec::new(), Cell::new(false));
-    let wait = |_: Duration| -> Result<()> {
+    let wait = |_: Duration, _| -> Result<()> {
         if has_waited.replace(true) {
             bail!("the feed has waited twice");
         }

@@ -262,6 +262,24 @@ fn counts_no_fenced_sensor_as_active() {
 }
 
 #[test]
+fn exports_the_trains_that_hold_blocks_without_a_request() {
+    let script = start_replicas([Correct; 7]);
+    // The last request of train 0 is at height 5, and that of train 1 at height 26.
+    script.write().chain.build_batches(get_time_ms, |height| {
+        let mut inputs = list_inputs(height);
+        inputs.retain(|input| height != 22 || input.header.device.0 < 8);
+        inputs
+    });
+    let observer = Observer::start(&script);
+    observer.wait_for_height(LAST_HEIGHT);
+    observer.wait_for_state(|_| {
+        let metrics = observer.send_request("GET /metrics", "localhost");
+        metrics.contains("registered_trains 2\n") && metrics.contains("silent_trains 1\n")
+    });
+    observer.stop();
+}
+
+#[test]
 fn compares_the_labels_of_large_runs_with_its_clock() {
     let script = start_replicas([Correct; 7]);
     // The scripted batch times are years old. Execution ignores the padding.

@@ -7,7 +7,7 @@ use std::fs;
 use std::path::Path;
 
 use serde_json::json;
-use vumara_authority::Parameters;
+use vumara_authority::{BlockId, Parameters};
 
 use self::replicas::LocalCluster;
 use super::*;
@@ -31,8 +31,15 @@ fn create_layout(directory: &Path, numbers: &[u32]) -> Layout {
     Layout::load(&file).unwrap()
 }
 
+/// What happens to a console after its confirmation.
+#[derive(Clone, Copy, PartialEq)]
+enum Failure {
+    Death,
+    Download,
+}
+
 /// Two areas add block B2 at once. Returns how many of the two copies no stop covers.
-fn count_usable_copies(is_console_killed: bool) -> usize {
+fn count_usable_copies(failure: Option<Failure>) -> usize {
     let directory = tempfile::tempdir().unwrap();
     let parameters = Parameters {
         confirmation_window_ms: 3_600_000,
@@ -77,12 +84,28 @@ fn count_usable_copies(is_console_killed: bool) -> usize {
         for (cluster, change) in accepted {
             let mut config = cluster.config.clone();
             let mut console = console_arguments.connect(&mut config).unwrap();
-            let status = confirm_change(&mut console, &mut config, change, Default::default());
+            let checks = ChangeChecks {
+                first_stop_id: arguments.choose_stop_id(&config, change).unwrap(),
+                ..ChangeChecks::default()
+            };
+            let status = confirm_change(&mut console, &mut config, change, checks);
             if status.unwrap() != Status::Applied {
                 continue;
             }
-            let result = (!is_console_killed).then(|| {
-                arguments.check_applied_change(&mut console, &config, change, &console_arguments)
+            let is_downloaded = failure != Some(Failure::Download);
+            let config = if is_downloaded {
+                &config
+            } else {
+                &cluster.config
+            };
+            let result = (failure != Some(Failure::Death)).then(|| {
+                arguments.check_applied_change(
+                    &mut console,
+                    config,
+                    change,
+                    checks,
+                    &console_arguments,
+                )
             });
             let query = Command::ShowBlock { block: BlockId(1) };
             let reply = console
@@ -98,9 +121,16 @@ fn count_usable_copies(is_console_killed: bool) -> usize {
                 }
             );
             usable_count += usize::from(!is_stopped);
+            if let Some(result) = &result {
+                assert_eq!(result.is_err(), is_stopped, "{result:?}");
+            }
             if let Some(Err(error)) = result {
                 let text = format!("{error:#}");
-                assert!(text.contains(r#"block "B2" is in areas"#), "{text}");
+                let expected = match is_downloaded {
+                    true => r#"block "B2" is in areas"#,
+                    false => "is not downloaded",
+                };
+                assert!(text.contains(expected), "{text}");
             }
         }
     }
@@ -109,11 +139,15 @@ fn count_usable_copies(is_console_killed: bool) -> usize {
 
 #[test]
 fn two_areas_that_confirm_the_same_track_at_once_can_use_only_one_copy() {
-    assert_eq!(count_usable_copies(false), 1);
+    assert_eq!(count_usable_copies(None), 1);
 }
 
 #[test]
-#[should_panic(expected = "both areas can use block B2")]
 fn two_areas_can_use_only_one_copy_if_a_console_dies_after_its_confirmation() {
-    assert!(count_usable_copies(true) < 2, "both areas can use block B2");
+    assert_eq!(count_usable_copies(Some(Failure::Death)), 0);
+}
+
+#[test]
+fn a_console_that_cannot_download_its_change_fails_and_leaves_the_track_stopped() {
+    assert_eq!(count_usable_copies(Some(Failure::Download)), 0);
 }

@@ -62,6 +62,13 @@ impl TrainView {
     }
 }
 
+/// The trains that hold blocks, and those of them whose permission has lapsed.
+#[derive(Default)]
+pub struct TrainCounts {
+    pub registered_count: u64,
+    pub silent_count: u64,
+}
+
 pub struct Frame {
     pub batch: BatchId,
     /// The counts and lists of the side panels.
@@ -161,6 +168,16 @@ impl Frame {
         alarms.sort();
         frame.overview = frame.build_overview(&alarms);
         Ok(frame)
+    }
+
+    pub fn count_trains(&self) -> TrainCounts {
+        let records = self.snapshot.trains.iter();
+        let views = self.trains.iter();
+        TrainCounts {
+            registered_count: (records.filter(|it| !it.path.is_empty())).count() as u64,
+            silent_count: (views.filter(|it| it.condition.state == TrainState::Silent)).count()
+                as u64,
+        }
     }
 
     fn build_train(
