@@ -123,6 +123,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [flaky-tests](flaky-tests.md): tests that failed by chance, and their causes.
 - [check-of-changed-tests](check-of-changed-tests.md): an independent check of the tests that changed since 8392d80.
 - [compiler-defect](compiler-defect.md): a wrong count that only release builds showed.
+- [leads-of-the-tools](leads-of-the-tools.md): which suspected faults of the audit, status, importers and load generator were real.
 
 ## Measurements
 

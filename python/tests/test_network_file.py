@@ -21,3 +21,9 @@ def test_names_of_areas_and_guests_are_checked_before_any_cluster_file(tmp_path,
     (tmp_path / "network.toml").write_text(text, encoding="utf-8")
     with pytest.raises(vumara.ConfigError, match=expected):
         vumara.load_network(tmp_path)
+
+
+def test_a_syntax_error_shows_a_pasted_no_break_space(tmp_path):
+    (tmp_path / "network.toml").write_bytes("# Areas\r\nformat_version =\xa01\r\n".encode())
+    with pytest.raises(vumara.ConfigError, match=r"'format_version =\\xa01'$"):
+        vumara.load_network(tmp_path)

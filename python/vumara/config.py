@@ -167,7 +167,7 @@ def load_initial_cluster(path: str | os.PathLike[str]) -> Cluster:
 
 def parse_cluster(text: str) -> Cluster:
     """Parse a cluster file. Call this within `locate_errors`."""
-    table = tomllib.loads(text)
+    table = parse_toml(text)
     check_format_version(table)
     check_fields(table, CLUSTER_FIELDS)
     roster, parameters = _parse_rules(table)
@@ -301,6 +301,17 @@ def read_text(file: Path) -> str:
     data = file.read_bytes()
     is_utf16 = data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
     return data.decode("utf-16" if is_utf16 else "utf-8-sig")
+
+
+def parse_toml(text: str) -> dict[str, Any]:
+    """Parse a public file. An error quotes the line, in which the cause may be invisible."""
+    try:
+        return tomllib.loads(text)
+    except tomllib.TOMLDecodeError as error:
+        if match := re.search(r"at line (\d+)", str(error)):
+            line = text.split("\n")[int(match[1]) - 1].removesuffix("\r")
+            raise ValueError(f"{error}: {line[:200]!r}") from None
+        raise
 
 
 def _parse_rules(table: Any) -> tuple[dict[str, int], dict[str, int]]:

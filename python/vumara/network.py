@@ -2,7 +2,6 @@
 
 import os
 import re
-import tomllib
 from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import pairwise
@@ -18,6 +17,7 @@ from .config import (
     load_device_keys,
     locate_errors,
     parse_hex,
+    parse_toml,
     read_text,
 )
 from .errors import EncodingError
@@ -96,7 +96,7 @@ def load_network(path: str | os.PathLike[str]) -> Network:
     file = Path(path, "network.toml") if Path(path).is_dir() else Path(path)
     areas = []
     with locate_errors(str(file)):
-        table = tomllib.loads(read_text(file))
+        table = parse_toml(read_text(file))
         check_format_version(table)
         check_fields(table, ("format_version", "areas"))
         if not 1 <= len(table["areas"]) <= MAX_AREA_COUNT:

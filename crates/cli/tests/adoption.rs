@@ -411,6 +411,60 @@ fn a_journey_has_the_grants_that_a_recovery_lost_only_with_their_epoch() {
     assert!(text.contains("(lost by a recovery): granted"), "{text}");
     let text = room.run_line("audit holder --block=B2 --epoch=0", 0);
     assert!(text.contains("LOST"), "{text}");
+
+    let archive = room.0.0.join("archive");
+    fs::create_dir(&archive).unwrap();
+    for entry in fs::read_dir(room.0.0.join("audit")).unwrap().flatten() {
+        let name = entry.file_name().into_string().unwrap();
+        if name.starts_with("0000000000") || name.ends_with(".manifest") {
+            fs::copy(entry.path(), archive.join(name)).unwrap();
+        }
+    }
+    let text = room.run_line(&format!("{journey} --epoch=0 --log=archive"), 0);
+    assert!(text.contains("(lost by a recovery): granted"), "{text}");
+    for line in [journey, "audit verify", "audit holder --block=B2"] {
+        let arguments = line.split(' ').chain(["--cluster=.", "--log=archive"]);
+        let expected = "the manifest of epoch=1, but no segment";
+        support::assert_refused(&run_vumara(&room.0.0, arguments), &[expected]);
+    }
+}
+
+#[test]
+fn a_journey_has_an_installed_epoch_or_is_incomplete() {
+    let mut cluster = start_cluster();
+    let [room, auditor] = ["room", "auditor"].map(|name| Machine::install(&cluster, name));
+    let root = &cluster.directory.0.clone();
+    for epoch in 0..3 {
+        if epoch > 0 {
+            recover_cluster(&mut cluster, &[0, 1, 2, 3, 4, 5, 6], "");
+        }
+        for name in ["cluster.toml", "genesis.snapshot", "recovery.bin"] {
+            if epoch == 1 {
+                fs::copy(root.join(name), room.0.0.join(name)).unwrap();
+            }
+        }
+        let _observer = room.start_observer();
+        run_line(
+            root,
+            &format!("dispatch --cluster . stop-train 0 --id {epoch}"),
+            0,
+        );
+        wait_until("the log has the stop", || {
+            let output = run_vumara(&room.0.0, ["audit", "journey", "--train=0", "--cluster=."]);
+            String::from_utf8_lossy(&output.stdout).contains(&format!("restriction {epoch}\n"))
+        });
+    }
+    let line = "audit journey --train=0 --cluster=. --log=../room/audit";
+    let text = String::from_utf8(run_vumara(&auditor.0.0, line.split(' ')).stdout).unwrap();
+    assert!(text.contains("restriction 1\n"), "{text}");
+
+    for entry in fs::read_dir(room.0.0.join("audit")).unwrap().flatten() {
+        if entry.path().to_string_lossy().ends_with("1.manifest") {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    let output = run_vumara(&auditor.0.0, line.split(' '));
+    support::assert_refused(&output, &["a whole epoch before epoch=2"]);
 }
 
 #[test]

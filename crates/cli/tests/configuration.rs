@@ -195,6 +195,12 @@ fn an_invalid_file_is_refused_with_its_name_field_and_value() {
         ),
         (
             "replica.toml",
+            "data_directory = \"data\"",
+            "data_directory = \"~/data\"",
+            "`~` and variables are not expanded",
+        ),
+        (
+            "replica.toml",
             "thread_count = 2",
             "thread_count = 0",
             "devices.thread_count=0",

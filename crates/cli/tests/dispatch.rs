@@ -439,6 +439,7 @@ fn a_closure_s_parts_are_checked_again_and_those_certificates_are_saved() {
     assert_eq!(Vec::from_iter(text.lines().map(parse_height)), heights);
     // Each check of the first round takes at least one height.
     assert!(heights[2] > heights[1] + 2, "heights={heights:?}");
+    support::convert_to_utf16(&cluster.directory.0.join("saved.json"));
     let arguments = ["audit", "verify-certificate", "saved.json", "--cluster=."];
     let output = run_vumara(&cluster.directory.0, arguments);
     assert!(output.status.success(), "{output:?}");

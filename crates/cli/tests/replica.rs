@@ -469,6 +469,10 @@ fn only_conflicting_votes_of_one_replica_are_a_proof() {
     };
     assert!(verify_proof(0).stdout.starts_with(b"Valid: replica 2 "));
     assert_refused(&verify_proof(1), &["proof.json", "do not conflict"]);
+    support::convert_to_utf16(&cluster.directory.0.join("proof.json"));
+    let arguments = ["status", "--cluster=.", "--verify-proof=proof.json"];
+    let output = run_vumara(&cluster.directory.0, arguments);
+    assert_refused(&output, &["do not conflict"]);
 }
 
 #[test]

@@ -113,6 +113,22 @@ fn backdated_command_takes_no_height_that_arrived_over_7_s_after_its_decision() 
     }
 }
 
+#[test]
+#[should_panic(expected = "the command is dated outside its window")]
+fn command_whose_session_takes_8_s_is_within_its_window() {
+    let mut mock = MockCluster::new();
+    let (keys, decided_us) = (derive_keys(ROSTER.device_count() - 1, 0), mock.now);
+    let dispatcher = mock.client.add_dispatcher(GroupId(0), keys).unwrap();
+    mock.now += 8_000 * MS;
+    (mock.client).open_session(mock.now, DeviceHandle::Dispatcher(dispatcher));
+    let open = mock.get_last_input();
+    mock.send_answer(&[0, 1, 2], &create_answer(&open, Vec::new()));
+    (mock.client).backdate_commands(mock.now, dispatcher, Some(decided_us));
+    (mock.client.send_command(mock.now, dispatcher, &REMOVAL)).unwrap();
+    let height = mock.get_last_input().header.reference_height;
+    assert_ne!(height, 0, "the command is dated outside its window");
+}
+
 fn answer_probe(mock: &mut MockCluster, probe: &Input) {
     let answer = Answer {
         outcome: Outcome::SessionMismatch,

@@ -64,7 +64,7 @@ pub enum Visibility {
 }
 
 /// Reads UTF-8, or UTF-16 with a byte order mark.
-pub(crate) fn read_text(path: &Path, visibility: Visibility) -> Result<String, ConfigError> {
+pub fn read_text(path: &Path, visibility: Visibility) -> Result<String, ConfigError> {
     let describe_error = |error| ConfigError::new(path, error);
     let bytes = fs::read(path).map_err(describe_error)?;
     let metadata = fs::metadata(path).map_err(describe_error)?;
@@ -121,7 +121,8 @@ pub fn read_toml<T: DeserializeOwned>(
     let text = read_text(path, visibility)?;
     toml::from_str(&text).map_err(|mut error| {
         if visibility == Visibility::Public {
-            return ConfigError::new(path, error.to_string().trim_end());
+            // The quoted line keeps its carriage return, which is no part of the cause.
+            return ConfigError::new(path, error.to_string().replace("\r\n", "\n").trim_end());
         }
         let offset = error.span().map_or(0, |span| span.start);
         let line_number = 1 + text

@@ -24,7 +24,8 @@ pub use cluster::{ChangeHistory, ClusterConfig, ReplicaEntry};
 pub use directory::ClusterDirectory;
 pub use file::{
     ConfigError, FORMAT_VERSION, FormatVersion, Visibility, create_file, create_missing_directory,
-    probe_directory, read_toml, replace_file, replace_toml, sync_parent_directory, write_toml,
+    probe_directory, read_text, read_toml, replace_file, replace_toml, sync_parent_directory,
+    write_toml,
 };
 pub use issued_generations::IssuedGenerations;
 pub use keys::{ReplicaKeys, read_device_keys, write_device_keys};

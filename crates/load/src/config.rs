@@ -117,8 +117,8 @@ pub struct LoadConfig {
     /// Without notifications the devices only poll, which delays each step of a handover or stop by
     /// up to a period. Disable them to measure their gain, as `journal/handover.md` does.
     pub uses_notifications: bool,
-    /// Other programs may take controllers over. A client needs seconds to confirm that, so no train
-    /// derails in a block whose controller has been unanswered for 1 s. Fault tests leave it off.
+    /// Other programs may take controllers over. A client needs seconds to confirm that, so the result omits
+    /// a derailment in a block whose controller is unanswered for the run's last second. Fault tests leave it off.
     pub expects_takeovers: bool,
     /// The most trains on one set of 7 connections.
     pub trains_per_connection: u32,

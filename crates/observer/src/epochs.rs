@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use vumara_config::{ClusterConfig, StatementFile};
+use vumara_config::{ClusterConfig, StatementFile, StatementLog};
 use vumara_service::{Shutdown, fetch_later_statements, store_statements};
 
 use crate::add_stored_changes;
@@ -24,19 +24,29 @@ pub fn load_newest_config(config: &ClusterConfig, log_directory: &Path) -> Resul
 /// Returns `config`, and that of each later epoch whose manifest is in `log_directory` or the link
 /// directory, in ascending order.
 pub fn list_epochs(config: &ClusterConfig, log_directory: &Path) -> Result<Vec<ClusterConfig>> {
-    let (mut configs, mut newest) = (vec![config.clone()], config.initial().clone());
+    let later = list_later_manifests(config, log_directory).into_iter();
+    let later = later.map(|it| Ok(it.add_saved_changes()?));
+    std::iter::once(Ok(config.clone())).chain(later).collect()
+}
+
+/// Like [`list_epochs`], without `config` and without changes.
+pub(crate) fn list_later_manifests(
+    config: &ClusterConfig,
+    log_directory: &Path,
+) -> Vec<ClusterConfig> {
+    let (mut configs, mut newest) = (Vec::new(), config.initial().clone());
     for directory in [log_directory, &config.get_link_directory()] {
         for signed in StatementFile::read_intact_statements(directory, config.cluster_id) {
             if newest.adopt_statement(&signed).is_ok() && signed.statement.get_manifest().is_some()
             {
-                configs.push(newest.clone().add_saved_changes()?);
+                configs.push(newest.clone());
             }
         }
     }
-    Ok(configs)
+    configs
 }
 
-/// Gives the log the statements that a console on this machine has adopted first.
+/// Gives the log the statements that were installed on this machine, or that a console has adopted first.
 pub(crate) fn copy_statements(config: &ClusterConfig, log_directory: &Path) -> Result<()> {
     let read_statements = |path| StatementFile::read_intact_statements(path, config.cluster_id);
     let link_directory = config.get_link_directory();
@@ -44,6 +54,10 @@ pub(crate) fn copy_statements(config: &ClusterConfig, log_directory: &Path) -> R
         read_statements(&link_directory),
         read_statements(log_directory),
     );
+    // The observer does not need that file, so its damage must not stop the log.
+    if let Ok(Some(installed)) = StatementLog::load(config) {
+        missing.extend_from_slice(installed.statements());
+    }
     missing.retain(|signed| stored.iter().all(|it| it.statement != signed.statement));
     Ok(store_statements(log_directory, &missing)?)
 }

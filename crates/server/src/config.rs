@@ -175,6 +175,25 @@ impl ReplicaConfig {
         Ok(config.resolve_paths(&path))
     }
 
+    /// Refuses to create a directory such as `~/data` literally, in which the replica would have no data.
+    pub fn check_unexpanded_paths(&self, config_path: &Path) -> Result<(), ConfigError> {
+        for path in [&self.data_directory]
+            .into_iter()
+            .chain(&self.archive.directory)
+        {
+            if let Some(first) = path.iter().next()
+                && first.to_string_lossy().starts_with(['~', '$'])
+                && !config_path.with_file_name(first).exists()
+            {
+                let message = format!(
+                    "directory={path:?}: `~` and variables are not expanded, so write the whole path"
+                );
+                return Err(ConfigError::new(config_path, message));
+            }
+        }
+        Ok(())
+    }
+
     /// Joins the relative paths to the directory of the file `config_path`.
     pub fn resolve_paths(mut self, config_path: &Path) -> Self {
         let directory = config_path.parent().unwrap_or(Path::new(""));

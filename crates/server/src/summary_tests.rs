@@ -154,6 +154,21 @@ fn the_margin_leaves_3_connected_replicas_that_receive_inputs() {
 }
 
 #[test]
+#[should_panic(expected = "one more failure leaves a fifth of the inputs unanswered")]
+fn a_fifth_of_the_devices_that_reach_only_3_replicas_leave_no_margin() {
+    let cluster = TestCluster::create();
+    let mut reports = create_reports(&cluster);
+    for (report, rate) in reports.iter_mut().zip([100, 100, 100, 80, 80, 80, 80]) {
+        set_input_counts(report, &[rate; 11]);
+    }
+    let margin = summarize_reports(&cluster, &reports, None).fault_margin;
+    assert_eq!(
+        margin, 0,
+        "one more failure leaves a fifth of the inputs unanswered"
+    );
+}
+
+#[test]
 fn inputs_that_reach_under_3_replicas_reduce_the_margin() {
     let cluster = TestCluster::create();
     let mut reports = create_reports(&cluster);

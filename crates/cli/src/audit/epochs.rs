@@ -74,12 +74,18 @@ pub fn warn_of_loss(summary: &ReplaySummary) {
     }
 }
 
-/// Returns the omission of a query that should reach the present, if `log` is the newest proven epoch
-/// but not the newest recorded one.
+/// Returns the omission of a query that should reach the present, if `log` is not of the newest epoch.
 pub fn describe_later_epoch(log: &AuditLog) -> Option<String> {
-    let epoch = log.get_next_epoch()?;
+    let unproven = log.get_next_epoch().map(|epoch| {
+        format!("the log continues in epoch={epoch}: pass its cluster file, or --epoch for an earlier one")
+    });
+    unproven.or_else(|| describe_absent_epoch(log))
+}
+
+pub fn describe_absent_epoch(log: &AuditLog) -> Option<String> {
+    let epoch = log.find_absent_epoch()?;
     Some(format!(
-        "the log continues in epoch={epoch}: pass its cluster file, or --epoch for an earlier one"
+        "the log has the manifest of epoch={epoch}, but no segment of it: pass --epoch for an earlier one"
     ))
 }
 

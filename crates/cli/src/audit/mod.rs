@@ -5,13 +5,12 @@ mod journey;
 mod network;
 mod output;
 
-use std::fs;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use vumara_authority::{BlockId, TrainId};
-use vumara_config::ClusterConfig;
+use vumara_config::{ClusterConfig, Visibility, read_text};
 use vumara_observer::audit::{
     AuditLog, EventFilter, FeedChange, FeedLine, Interval, Step, describe_answer,
 };
@@ -21,7 +20,8 @@ use vumara_protocol::AnswerCertificate;
 use crate::arguments::ClusterArgument;
 use crate::diagnostic::get_stdout;
 use epochs::{
-    EpochArguments, count_unverified_segments, describe_later_epoch, select_epoch, warn_of_loss,
+    EpochArguments, count_unverified_segments, describe_absent_epoch, describe_later_epoch,
+    select_epoch, warn_of_loss,
 };
 use network::{AreaLogs, InArea, check_coverages};
 use output::{wait_for_closed_output, write_holder, write_json, write_summary};
@@ -190,6 +190,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             for (epoch_log, mut summary) in logs.iter().zip(summaries) {
                 if log.epoch.is_none() {
                     summary.include_missed_epochs(Interval::ALL);
+                    summary.omissions.extend(describe_absent_epoch(epoch_log));
                 }
                 if logs.len() > 1 && !json {
                     writeln!(output, "Epoch {}:", summary.epoch)?;
@@ -387,9 +388,7 @@ fn verify_certificates(
     clusters: &[(Option<String>, ClusterConfig)],
     path: &Path,
 ) -> Result<()> {
-    let text = fs::read_to_string(path)?;
-    let text = text.trim_start_matches('\u{feff}');
-    ensure!(!text.trim().is_empty(), "the file has no certificate");
+    let text = &read_text(path, Visibility::Public).map_err(|it| anyhow!(it.message))?;
     let chains = Vec::from_iter(clusters.iter().map(|(_, config)| config.to_chain()));
     for (index, certificate) in serde_json::Deserializer::from_str(text)
         .into_iter()

@@ -16,8 +16,8 @@ use vumara_observer::audit::{
 use vumara_observer::format_time;
 
 use super::epochs::{
-    EpochArguments, count_unverified_segments, describe_later_epoch, describe_loss, is_discarded,
-    select_logged_epochs,
+    EpochArguments, count_unverified_segments, describe_absent_epoch, describe_later_epoch,
+    describe_loss, is_discarded, select_logged_epochs,
 };
 use super::output::{write_json, write_summary};
 use super::{check_omissions, check_train_count};
@@ -254,6 +254,7 @@ impl AreaLogs {
                     self.replay_area(area, |log| {
                         let mut summary = log.verify_batches()?;
                         summary.include_missed_epochs(Interval::ALL);
+                        summary.omissions.extend(describe_absent_epoch(log));
                         Ok(summary)
                     })
                 })
@@ -355,6 +356,9 @@ impl AreaLogs {
                 let clipped = Self::clip_interval(&areas, index, interval);
                 let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_EVENT_COUNT);
                 let replay = move |log: &mut AuditLog| {
+                    let epochs = (self.areas.iter().filter(|it| it.name == area.name))
+                        .filter_map(|it| Some(it.source.as_ref().ok()?.0.epoch));
+                    log.restrict_epochs(&Vec::from_iter(epochs))?;
                     let mut summary =
                         self.send_events(log, clipped.unwrap_or(interval), filter, sender)?;
                     if clipped.is_none() {

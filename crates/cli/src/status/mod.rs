@@ -3,13 +3,12 @@
 mod network;
 mod releases;
 
-use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use vumara_config::ClusterConfig;
+use anyhow::{Context, Result, anyhow, ensure};
+use vumara_config::{ClusterConfig, Visibility, read_text};
 use vumara_protocol::{
     AGREEMENT_QUORUM, EquivocationProof, MATCH_QUORUM, MAX_FAULTY_COUNT, REPLICA_COUNT,
 };
@@ -100,8 +99,8 @@ fn follow_links(config: &mut ClusterConfig, summary: &ClusterSummary) -> bool {
 }
 
 fn verify_proof(config: &ClusterConfig, path: &Path) -> Result<()> {
-    let proof: EquivocationProof =
-        serde_json::from_str(fs::read_to_string(path)?.trim_start_matches('\u{feff}'))?;
+    let text = read_text(path, Visibility::Public).map_err(|it| anyhow!(it.message))?;
+    let proof: EquivocationProof = serde_json::from_str(&text)?;
     let replica = proof.verify(&config.to_cluster())?;
     Ok(writeln!(
         get_stdout(),

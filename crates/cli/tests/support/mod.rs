@@ -80,6 +80,13 @@ pub fn assert_refused(output: &Output, expected_parts: &[&str]) {
     );
 }
 
+/// Saves the file as a redirection in Windows PowerShell does.
+pub fn convert_to_utf16(path: &Path) {
+    let text = format!("\u{feff}{}", std::fs::read_to_string(path).unwrap());
+    let bytes = Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+    std::fs::write(path, bytes).unwrap();
+}
+
 pub fn copy_directory(source: &Path, destination: &Path) {
     std::fs::create_dir_all(destination).unwrap();
     for entry in std::fs::read_dir(source).unwrap().map(Result::unwrap) {

@@ -126,7 +126,6 @@ impl Fleet {
 
     /// A controller whose block another process has taken over retires instead.
     pub(super) fn send_switch_report(&mut self, now: Micros, index: usize, scheduled_us: Micros) {
-        self.excuse_suspected_takeover(now, index);
         let controller = &mut self.controllers.items[index];
         let client = self.client.get_area_client(controller.area);
         if client.is_controller_taken_over(controller.handle) {

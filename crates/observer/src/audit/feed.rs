@@ -47,6 +47,8 @@ pub enum FeedChange {
     Release { train: TrainId, blocks: Vec<String> },
     /// A sensor has reported another state.
     Occupancy { block: String, state: SensorState },
+    /// The sensor's `Clear` has expired, so the block's state is unknown until its next report.
+    Silent { block: String },
     /// A switch was commanded, detected or clamped.
     Switch(SwitchChange),
     /// A restriction has begun.
@@ -152,6 +154,20 @@ impl<'a> Feed<'a> {
             state.take_if(|state| *state == SensorState::Disturbed);
         }
         Ok(())
+    }
+
+    /// Returns a line for each `Clear` that has expired in `state`. The time is linear in the state.
+    pub(super) fn describe_expiries(&mut self, state: &StateMachine) -> Result<Vec<FeedChange>> {
+        let (snapshot, layout) = (state.export_snapshot()?, &state.configuration().layout);
+        let is_expired = |block: &BlockId| {
+            let is_silent = snapshot.blocks[block.index()] == BlockRecord::Silent;
+            (self.sensor_states[block.index()].take_if(|it| is_silent && *it == SensorState::Clear))
+                .is_some()
+        };
+        let names = list_names(layout, layout.iter_live_blocks().filter(is_expired));
+        Ok(Vec::from_iter(
+            names.into_iter().map(|block| FeedChange::Silent { block }),
+        ))
     }
 
     /// Returns the changes of `executed`, which ran on `layout`.

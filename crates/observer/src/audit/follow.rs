@@ -113,6 +113,15 @@ impl<Visit: FnMut(&FeedLine) -> Result<()>> Follower<'_, Visit> {
         self.emit_changes(self.state.last_batch(), changes)
     }
 
+    fn report_expiries(&mut self) -> Result<()> {
+        let batch = self.state.last_batch();
+        if self.first_height.is_none_or(|height| batch.height < height) {
+            return Ok(());
+        }
+        let changes = self.feed.describe_expiries(&self.state)?;
+        self.emit_changes(batch, changes)
+    }
+
     /// Continues from `image` if the observer has missed the batches before it.
     fn cross_gap(&mut self, image: &SnapshotImage) -> Result<()> {
         if Gap::find_between(self.state.last_batch(), image.checkpoint.batch).is_some() {
@@ -132,6 +141,7 @@ impl<Visit: FnMut(&FeedLine) -> Result<()>> Follower<'_, Visit> {
                 if self.first_height == Some(batch.id().height) {
                     self.feed.forget_unconfirmed_states(&self.state)?;
                 }
+                let previous_time_s = self.state.last_batch().time_ms / 1_000;
                 let layout = self.state.configuration().layout.clone();
                 let configuration_number = self.state.chain().number();
                 let executed = (self.state.execute_batch(batch))
@@ -140,6 +150,8 @@ impl<Visit: FnMut(&FeedLine) -> Result<()>> Follower<'_, Visit> {
                 self.emit_changes(batch.id(), changes)?;
                 if self.state.chain().number() > configuration_number {
                     self.reset_state()?;
+                } else if batch.id().time_ms / 1_000 != previous_time_s {
+                    self.report_expiries()?;
                 }
             }
         }
@@ -153,6 +165,8 @@ impl<Visit: FnMut(&FeedLine) -> Result<()>> Follower<'_, Visit> {
             self.reset_state()?;
         }
         if self.progress_height.replace(batch.height) != Some(batch.height) {
+            // A reader that resumes from here would never learn of an earlier expiry.
+            self.report_expiries()?;
             self.emit_changes(batch, vec![FeedChange::Progress])?;
         }
         Ok(())

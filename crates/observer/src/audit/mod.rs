@@ -111,7 +111,7 @@ impl ReplaySummary {
         });
         let epoch = self.epoch;
         (self.omissions).extend(
-            gaps.map(|gap| format!("the log lacks {gap}, a whole epoch before epoch={epoch}")),
+            gaps.map(|gap| format!("the log lacks {gap}, a whole epoch before epoch={epoch}, or the manifest of that one")),
         );
     }
 
@@ -172,6 +172,7 @@ impl AuditLog {
         let directory = files[0].path.with_file_name(".");
         let config = &crate::changes::add_stored_changes(config, &directory)?;
         let segments = read_checkpoints(files)?;
+        let manifests = crate::epochs::list_later_manifests(config, &directory);
         let initial_gap = Gap::find_between(config.genesis.batch, segments[0].1.batch)
             .filter(|_| other_files.iter().any(|file| file.epoch < config.epoch));
         Ok(Self {
@@ -184,7 +185,7 @@ impl AuditLog {
             segments,
             initial_gap,
             missed_epochs: list_missed_epochs(config, &other_files),
-            successors: Successors::read(&other_files, config.epoch),
+            successors: Successors::read(&other_files, &manifests, config.epoch),
             other_epoch_segment_count: other_files.len(),
         })
     }
@@ -200,6 +201,22 @@ impl AuditLog {
     /// Returns the next epoch that has segments in the log's directory.
     pub fn get_next_epoch(&self) -> Option<u32> {
         self.successors.next_epoch
+    }
+
+    /// Returns the newest epoch if the log's directory has its manifest, but no segment after this epoch.
+    pub fn find_absent_epoch(&self) -> Option<u32> {
+        let is_last = self.path.is_dir() && self.successors.next_epoch.is_none();
+        self.successors.newest_epoch.filter(|_| is_last)
+    }
+
+    /// Counts each earlier epoch that is not among `epochs` as missed, for a query that reads only those.
+    pub fn restrict_epochs(&mut self, epochs: &[u32]) -> Result<()> {
+        let mut files = list_segments(&self.path)?;
+        files.retain(|it| it.epoch != self.config.epoch);
+        // Epochs before the query's first are no part of it, but show that later ones were not deleted.
+        files.retain(|it| epochs.contains(&it.epoch) || Some(&it.epoch) < epochs.first());
+        self.missed_epochs = list_missed_epochs(&self.config, &files);
+        Ok(())
     }
 
     /// Returns the first height that a recovery has lost, if the log reaches `height` and that is lost.
@@ -408,7 +425,7 @@ impl AuditLog {
         self.check_stored_layouts(&state)?;
         summary.last_batch = state.last_batch();
         summary.lost_from_height = self.find_lost_height(summary.last_batch.height);
-        if !summary.has_later_batch {
+        if !summary.has_later_batch && self.path.is_dir() {
             summary.missing_end = self.successors.find_missing_end(summary.last_batch);
             summary.unrecorded_epoch =
                 (self.successors).find_unrecorded_epoch(summary.get_known_end_height());

@@ -1,5 +1,8 @@
 //! What the later epochs in a log state about the end of an epoch. Clocks decide nothing here.
 
+use std::collections::BTreeSet;
+
+use vumara_config::ClusterConfig;
 use vumara_protocol::{Ancestor, BatchId};
 
 use crate::log::{Gap, SegmentFile, SegmentHeader, to_batch};
@@ -15,23 +18,30 @@ pub(super) struct Successors {
     lineage: Option<Vec<Ancestor>>,
     /// The next epoch that has segments.
     pub next_epoch: Option<u32>,
+    /// The newest epoch that has a manifest.
+    pub newest_epoch: Option<u32>,
 }
 
 impl Successors {
-    /// Reads the epochs after `epoch` among the sorted `files`.
-    pub fn read(files: &[SegmentFile], epoch: u32) -> Self {
+    /// Reads the epochs after `epoch` among the sorted `files`, and in the later `manifests`, whose
+    /// segments may be elsewhere.
+    pub fn read(files: &[SegmentFile], manifests: &[ClusterConfig], epoch: u32) -> Self {
         let later = &files[files.partition_point(|file| file.epoch <= epoch)..];
         let mut successors = Self {
             next_epoch: later.first().map(|file| file.epoch),
+            newest_epoch: manifests.last().map(|it| it.epoch),
             ..Self::default()
         };
-        for segments in later.chunk_by(|first, second| first.epoch == second.epoch) {
-            let first = &segments[0];
-            let ancestors = segments.iter().rev().find_map(SegmentFile::read_ancestors);
+        let epochs = (later.iter().map(|it| it.epoch)).chain(manifests.iter().map(|it| it.epoch));
+        for later_epoch in BTreeSet::from_iter(epochs) {
+            let segments = || later.iter().filter(|it| it.epoch == later_epoch);
+            let manifest = manifests.iter().find(|it| it.epoch == later_epoch);
+            let ancestors = (manifest.and_then(|it| Some(it.inheritance.clone()?.ancestors)))
+                .or_else(|| segments().rev().find_map(SegmentFile::read_ancestors));
             successors.lineage = (ancestors.clone())
                 .filter(|ancestors| ancestors.first().is_some_and(|it| it.epoch <= epoch));
-            match ancestors.as_deref() {
-                Some(ancestors @ [oldest, ..]) => {
+            match (ancestors.as_deref(), segments().next()) {
+                (Some(ancestors @ [oldest, ..]), _) => {
                     (successors.ends).extend(ancestors.iter().filter(|it| it.epoch == epoch));
                     // An earlier version began `oldest`. If it has segments, they state its origin.
                     if oldest.epoch > epoch && later.iter().all(|it| it.epoch != oldest.epoch) {
@@ -40,14 +50,18 @@ impl Successors {
                             .push((oldest.epoch, oldest.height));
                     }
                 }
-                _ if first.epoch == later[0].epoch => successors.ends.push(Ancestor {
-                    epoch,
-                    height: first.height,
-                    time_ms: SegmentHeader::read(first).map_or(0, |it| it.0.start_batch().time_ms),
-                    digest: None,
-                }),
-                _ if continues_recorded_batch(first, later) => {}
-                _ => successors.unknown_starts.push((first.epoch, first.height)),
+                (_, None) => {}
+                (_, Some(first)) if first.epoch == later[0].epoch => {
+                    successors.ends.push(Ancestor {
+                        epoch,
+                        height: first.height,
+                        time_ms: SegmentHeader::read(first)
+                            .map_or(0, |it| it.0.start_batch().time_ms),
+                        digest: None,
+                    })
+                }
+                (_, Some(first)) if continues_recorded_batch(first, later) => {}
+                (_, Some(first)) => successors.unknown_starts.push((first.epoch, first.height)),
             }
         }
         successors

@@ -56,6 +56,32 @@ fn a_resumed_feed_has_the_report_of_a_sensor_that_a_reset_omitted() {
 }
 
 #[test]
+fn the_feed_reports_a_sensor_that_falls_silent_and_its_return() {
+    // The second chain has all batches within one second, so only the progress line reveals the expiry.
+    for (step_ms, last_height) in [(1_000, 30), (0, 24)] {
+        let mut chain = Chain::create();
+        let get_label_ms = |height: u64| get_time_ms(0) + step_ms * height;
+        chain.build_batches(get_label_ms, |height| {
+            let mut inputs = list_inputs(height);
+            inputs.retain(|input| input.header.device.0 != 4 || !(4..25).contains(&height));
+            inputs
+        });
+        drop(chain.write_log(&[(0, last_height)]));
+        let lines = collect_lines(&chain, FeedStart::Height(1), || {}).into_iter();
+        let states = Vec::from_iter(lines.filter_map(|line| match line.change {
+            FeedChange::Occupancy { block, state } if block == "B4" => Some(Some(state)),
+            FeedChange::Silent { block } => {
+                assert_eq!(block, "B4");
+                Some(None)
+            }
+            _ => None,
+        }));
+        let expected = [Some(SensorState::Clear), None, Some(SensorState::Clear)];
+        assert_eq!(states, expected[..2 + usize::from(last_height >= 25)]);
+    }
+}
+
+#[test]
 fn the_feed_continues_after_an_incomplete_record_or_its_file_is_replaced() {
     for is_mirror in [false, true] {
         let chain = Chain::create();

@@ -24,7 +24,9 @@ pub fn run_replica(config_path: &Path, mut hooks: Hooks, shutdown: Shutdown) -> 
     // Dropping it requests `shutdown`.
     let _group = ThreadGroup::new(shutdown.clone());
     loop {
-        let config = ReplicaConfig::load(config_path)?.resolve_paths(config_path);
+        let config = ReplicaConfig::load(config_path)?;
+        config.check_unexpanded_paths(config_path)?;
+        let config = config.resolve_paths(config_path);
         let file_system = (hooks.file_system).get_or_insert_with(|| Arc::new(OsFileSystem));
         let installation = open_installation(file_system.clone(), config_path, &config)?;
         let create_command = hooks.create_successor.as_deref();
