@@ -78,6 +78,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [reconfiguration](reconfiguration.md): changes of layout, roster, parameters and keys in a running cluster.
 - [master-secret-replacement](master-secret-replacement.md): how devices get a replica's new key without a visit.
 - [upgrade](upgrade.md): why one release ends at a checkpoint before the next begins, and the counterexamples to the first design.
+- [program-selection](program-selection.md): how a replica or an observer finds the cluster's program after missed steps.
 - [link-publication](link-publication.md): why replicas order their own signatures of a change's link.
 
 ## Operation and audit

@@ -109,7 +109,8 @@ impl FalseStatements {
             return false;
         };
         // A staged program is the one that a correct replica could be made to run.
-        let staged = report.trials.first().map(|(trial, _)| trial.clone());
+        let staged = (report.trials.iter().map(|(trial, _)| trial.clone()))
+            .find(|trial| trial.release.is_well_formed());
         report.certificate = staged
             .filter(|_| self.variant == StatementFault::ForgedUpgrade)
             .map(|trial| self.forge_upgrade(trial.configuration_number + 1, trial.release));

@@ -104,6 +104,13 @@ impl ChangeLog {
             .map_err(|error| format!("change: {error}"))
     }
 
+    /// Returns whether an upgrade was confirmed in any epoch.
+    pub fn has_upgrade(&self) -> bool {
+        (self.changes.iter())
+            .filter(|change| change.bytes.len() <= CHANGE_PART_BYTES)
+            .any(|change| Change::decode(&change.bytes).is_ok_and(|it| it.upgrade.is_some()))
+    }
+
     /// Returns the newest upgrade that was confirmed in `epoch`. A recovery abandons earlier ones.
     pub fn find_last_upgrade(&self, epoch: u32) -> Option<ScheduledUpgrade> {
         // An upgrade changes no layout, so larger changes need no decoding.

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use vumara_config::{ClusterConfig, ClusterDirectory, ObserverKeys, ProvisioningKeys};
 use vumara_execution::Implementation;
 use vumara_observer::log::Retention;
-use vumara_observer::{ObserverOptions, load_newest_config, run_observer};
+use vumara_observer::{ObserverOptions, run_observer};
 use vumara_server::{LogFormat, Shutdown, install_logger};
 
 use crate::arguments::ClusterArgument;
@@ -140,10 +140,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let shutdown = Shutdown::on_signals()?;
     DashboardArguments::print_address(&listener)?;
     let log_directory = &options.log_directory;
-    let load_config = || load_newest_config(&cluster.load_config()?, log_directory);
-    follow_upgrades(log_directory, load_config, &shutdown, |stop| {
-        run_observer(config, &options, &listener, stop)
-    })
+    follow_upgrades(
+        log_directory,
+        || cluster.load_config(),
+        &shutdown,
+        |stop| run_observer(config.clone(), &options, &listener, stop),
+    )
 }
 
 fn load_keys(path: Option<PathBuf>, config: &ClusterConfig) -> Result<ObserverKeys> {

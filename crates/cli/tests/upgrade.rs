@@ -628,5 +628,6 @@ fn a_new_machine_with_the_clusters_program_installed_follows_without_staging() {
     fs::remove_dir_all(cluster.get_replica_path(6, "data")).unwrap();
     cluster.spawn_replica(6);
     wait_for_upgrade(&cluster, [6], 1);
-    assert_eq!(count_starts(&cluster, "patched", "replica --config"), 1);
+    // It runs from the start, and again once the replica has the certificate.
+    assert_eq!(count_starts(&cluster, "patched", "replica --config"), 2);
 }

@@ -15,7 +15,7 @@ use vumara_config::{
     ClusterConfig, ClusterDirectory, ReplicaKeys, StatementLog, Visibility, read_statements,
     replace_file, sync_parent_directory, write_statements,
 };
-use vumara_execution::read_snapshot_version;
+use vumara_execution::{read_snapshot_changes, read_snapshot_version};
 use vumara_protocol::{PublicKey, ReplicaId, SignedStatement, SnapshotImage};
 use vumara_server::{ReplicaConfig, StopMarker, get_storage_identity};
 use vumara_service::upgrade::ProgramStore;
@@ -56,6 +56,8 @@ struct Source {
     files: BTreeMap<&'static str, Vec<u8>>,
     cluster: ClusterConfig,
     statements: Vec<SignedStatement>,
+    /// Whether an earlier epoch has confirmed an upgrade.
+    has_upgraded: bool,
 }
 
 impl Source {
@@ -68,7 +70,7 @@ impl Source {
         );
         cluster.check_inherited_changes()?;
         cluster.load_layout()?;
-        cluster.load_genesis()?;
+        let changes = read_snapshot_changes(&cluster.load_genesis()?);
         let statements =
             read_statements(&(cluster.path).with_file_name(ClusterDirectory::STATEMENTS_FILE))?;
         check_signatures(&cluster, &statements)?;
@@ -85,6 +87,7 @@ impl Source {
             files,
             cluster,
             statements,
+            has_upgraded: changes.is_some_and(|it| it.has_upgrade()),
         })
     }
 
@@ -325,7 +328,7 @@ fn replace_files(
             it.write_all(&bytes)
         })?;
     }
-    pin_running_program(config_path, &config)?;
+    pin_running_program(config_path, &config, source.has_upgraded)?;
     (list_new_key_files(&key_directory)?.iter()).try_for_each(|path| remove_file(path))?;
     let mut markers = StopMarker::list_all(&config)?;
     markers.sort_by_key(|it| it.epoch == marker.epoch);

@@ -37,14 +37,19 @@ pub(super) fn import_certified_state(record: &UpgradeRecord) -> Result<Option<Sn
         .map_err(Into::into)
 }
 
-/// Makes a replica that has staged programs run the new epoch with this one, which has written its
-/// files. The installed program may be older, and the old epoch's upgrades no longer select another.
-pub(super) fn pin_running_program(config_path: &Path, config: &ReplicaConfig) -> Result<()> {
+/// Makes a replica run the new epoch with this program, which has written its files, if the machine
+/// has staged programs or the cluster `has_upgraded`. The installed program may then be another one,
+/// and the old epoch's upgrades no longer select any.
+pub(super) fn pin_running_program(
+    config_path: &Path,
+    config: &ReplicaConfig,
+    has_upgraded: bool,
+) -> Result<()> {
     let installation = open_installation(Arc::new(OsFileSystem), config_path, config)?;
     let programs = &installation.programs;
-    if !fs::exists(programs.directory())? {
+    if !has_upgraded && !fs::exists(programs.directory())? {
         return Ok(());
     }
     let (digest, _) = programs.stage_program(&find_running_program()?, usize::MAX)?;
-    installation.pin_program(digest)
+    installation.pin_program(digest, 0)
 }

@@ -42,7 +42,7 @@ use crate::socket::bind_listener;
 use crate::status::StatusBoard;
 use crate::timer::{Clock, PrecisePoll, WAKER_TOKEN, WallClock};
 use crate::upgrade::{
-    LastUpgrade, TrialThread, Upgrader, create_channels, create_upgrade_start,
+    LastUpgrade, TrialThread, UnreadableData, Upgrader, create_channels, create_upgrade_start,
     import_pending_upgrade, take_inherited_listener,
 };
 use crate::{Hooks, ReplicaConfig};
@@ -175,7 +175,8 @@ fn start_threads(
         file_system.clone(),
         &config.data_directory,
         get_storage_identity(cluster, replica),
-    )?;
+    )
+    .map_err(UnreadableData::classify_error)?;
     // This reads the data directory, so it precedes the lock that `recover_state` keeps.
     let schedule = KeySchedule::new(load_chain(config, cluster, public_key));
     let wall_clock = WallClock(hooks.adjust_wall_clock);
@@ -185,7 +186,8 @@ fn start_threads(
         file_system,
         &wall_clock,
         last_upgrade.as_ref(),
-    )?;
+    )
+    .map_err(UnreadableData::classify_error)?;
     // `vumara recover collect` may have copied the log before this process locked it.
     if let Some(cause) = watcher.find_stop_cause() {
         bail!(cause);

@@ -1,9 +1,10 @@
 //! The process log. One thread writes it, so a blocked standard error blocks no other thread.
 
 use std::io::{self, IsTerminal, Write};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{OnceLock, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tracing_appender::non_blocking::{ErrorCounter, NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
@@ -19,6 +20,35 @@ const MAX_QUEUED_LINE_COUNT: usize = 16_384;
 const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 static DROPPED_LINES: OnceLock<ErrorCounter> = OnceLock::new();
+/// Includes the dropped lines.
+static SUBMITTED_LINE_COUNT: AtomicUsize = AtomicUsize::new(0);
+static WRITTEN_LINE_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// Counts the calls of `write`, each of which has one whole line.
+#[derive(Clone)]
+struct CountingWriter<W>(W, &'static AtomicUsize);
+
+impl<W: Write> Write for CountingWriter<W> {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        let result = self.0.write_all(line);
+        self.1.fetch_add(1, Ordering::SeqCst);
+        result.map(|()| line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
+
+/// Waits for at most `timeout` until the lines so far are written. `exec` discards the queue.
+pub(crate) fn flush_log(timeout: Duration) {
+    let (line_count, started_at) = (SUBMITTED_LINE_COUNT.load(Ordering::SeqCst), Instant::now());
+    let count_finished =
+        || WRITTEN_LINE_COUNT.load(Ordering::SeqCst) + count_dropped_log_lines() as usize;
+    while count_finished() < line_count && started_at.elapsed() < timeout {
+        thread::sleep(Duration::from_micros(200));
+    }
+}
 
 /// Dropping it writes the queued lines, and waits for at most 2 s.
 #[must_use = "dropping it ends the log"]
@@ -74,7 +104,7 @@ pub fn install_logger(format: LogFormat) -> LogGuard {
         .buffered_lines_limit(MAX_QUEUED_LINE_COUNT)
         .lossy(true)
         .thread_name("logger")
-        .finish(io::stderr());
+        .finish(CountingWriter(io::stderr(), &WRITTEN_LINE_COUNT));
     DROPPED_LINES.get_or_init(|| writer.error_counter());
     // The default hook writes to standard error, and would block the thread before it unwinds.
     std::panic::set_hook(Box::new(|panic| {
@@ -96,8 +126,9 @@ pub fn install_logger(format: LogFormat) -> LogGuard {
             name => write!(output, "{name}={}", escape_invisible(&value)),
         }
     });
+    let writer = CountingWriter(writer, &SUBMITTED_LINE_COUNT);
     match format {
-        LogFormat::Text => (builder.with_writer(writer))
+        LogFormat::Text => (builder.with_writer(move || writer.clone()))
             .with_ansi(io::stderr().is_terminal())
             .fmt_fields(escaped_fields.delimited(" "))
             .init(),

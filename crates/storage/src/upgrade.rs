@@ -5,13 +5,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use crate::envelope::Volume;
-use crate::error::ReadError;
+use crate::error::{IoContext, ReadError};
 use crate::pacer::SyncPacer;
 use crate::{FileSystem, Identity, StorageError};
 
 pub(crate) const PENDING_NAME: &str = "upgrade-pending";
 const COMPLETE_NAME: &str = "upgrade";
-/// The last imported record. Only a disaster recovery reads it.
+/// The last imported record. It has the certificate of the complete one, and the state.
 const SOURCE_NAME: &str = "upgrade-source";
 const ENVELOPE_VERSION: u32 = 1;
 
@@ -27,7 +27,7 @@ pub struct StoredUpgrade {
 pub struct UpgradeFile(Volume);
 
 impl UpgradeFile {
-    /// The names of the files that can hold a record.
+    /// The names of the files that can hold a record, newest first.
     pub const NAMES: [&str; 3] = [PENDING_NAME, COMPLETE_NAME, SOURCE_NAME];
 
     /// Accesses no file.
@@ -43,7 +43,8 @@ impl UpgradeFile {
 
     /// Returns the newest valid record.
     pub fn read_record(&self) -> Result<Option<StoredUpgrade>, StorageError> {
-        for (name, is_pending) in [(PENDING_NAME, true), (COMPLETE_NAME, false)] {
+        for name in Self::NAMES {
+            let is_pending = name == PENDING_NAME;
             match self.0.read_envelope(name, self.derive_seed()) {
                 Ok((bytes, _)) => return Ok(Some(StoredUpgrade { bytes, is_pending })),
                 Err(ReadError::Corrupt(_)) => {}
@@ -61,6 +62,10 @@ impl UpgradeFile {
 
     /// Atomically and durably writes a pending record.
     pub fn write_pending_record(&self, bytes: &[u8]) -> Result<(), StorageError> {
+        let Volume {
+            file_system, path, ..
+        } = &self.0;
+        (file_system.create_directory(path)).describe_failure("create", path)?;
         self.write_file(PENDING_NAME, bytes)
     }
 

@@ -184,10 +184,9 @@ impl Update<'_> {
                 continue;
             };
             let result = match file_name == UPGRADE_FILE {
-                true => (Installation::open_for_observer(directory, cluster.cluster_id)
-                    .read_record()?)
-                .map(drop)
-                .context("the file is damaged"),
+                true => (Installation::open_for_observer(directory, cluster).read_record()?)
+                    .map(drop)
+                    .context("the file is damaged"),
                 false => self.check_other_file(&name, &entry),
             };
             match result {

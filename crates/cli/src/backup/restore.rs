@@ -1,6 +1,7 @@
 //! `vumara restore`. It checks everything before it writes anything, and can be repeated.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::fs;
 use std::io::Write;
 use std::os::unix::fs::MetadataExt;
@@ -9,10 +10,12 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use vumara_config::{ClusterConfig, ClusterDirectory, ReplicaKeys};
-use vumara_protocol::{MATCH_QUORUM, ReplicaId, SnapshotImage};
+use vumara_protocol::{Digest, MATCH_QUORUM, ReplicaId, SnapshotImage};
 use vumara_recovery::check_genesis_version;
 use vumara_server::ReplicaConfig;
-use vumara_service::upgrade::{compute_running_digest, fetch_upgrade_report};
+use vumara_service::upgrade::{
+    ClusterRelease, Pin, ProgramStore, compute_running_digest, find_running_program,
+};
 use vumara_service::{fetch_links, fetch_statements, probe_device_port};
 use vumara_storage::Salvage;
 
@@ -103,30 +106,56 @@ fn find_later_epoch(cluster: &ClusterConfig) -> Option<u32> {
     (state.epoch > cluster.epoch).then_some(state.epoch)
 }
 
-/// Fails unless `sources` has the program of the cluster's last upgrade, or this is that program.
-fn add_current_program(cluster: &ClusterConfig, sources: &mut Sources) -> Result<()> {
-    let (addresses, verifier) = (cluster.get_device_addresses(), cluster.to_cluster());
-    let certificates = (addresses.into_iter())
-        .filter_map(|address| fetch_upgrade_report(address).ok()?.certificate)
-        .filter(|certificate| certificate.verify(&verifier).is_ok());
-    let Some(certificate) = certificates.max_by_key(|it| it.statement.number) else {
-        return Ok(());
+/// Makes `sources` hold the program that the replica must run after the last upgrade, and fails
+/// unless the backup or this process has it. Returns the pin that must replace the saved one.
+fn add_current_program(
+    epoch: u32,
+    release: &ClusterRelease,
+    sources: &mut Sources,
+) -> Result<Option<Pin>> {
+    let Some(certificate) = &release.certificate else {
+        return Ok(None);
     };
-    let release = certificate.statement.release;
-    let name = format!("{PROGRAM_DIRECTORY}/{}", release.program_digest);
-    if !sources.contains_key(&name) {
-        ensure!(
-            compute_running_digest()? == release.program_digest,
+    let (upgrade_number, certified) =
+        (certificate.statement.number, &certificate.statement.release);
+    let (own_digest, pin_name) = (compute_running_digest()?, get_program_name(Pin::FILE_NAME));
+    let is_saved = |digest: Digest| sources.contains_key(&get_program_name(digest));
+    let saved_pin = read_saved_pin(sources)?.filter(|it| it.is_applicable(epoch, upgrade_number));
+    // A pin on the other replicas may have replaced a release that fails.
+    let mut candidates = Vec::from_iter(saved_pin.map(|it| it.program_digest));
+    if !release.running_digests.contains(&certified.program_digest) {
+        candidates.extend(&release.running_digests);
+    }
+    candidates.push(certified.program_digest);
+    let Some(&digest) = (candidates.iter()).find(|&&it| is_saved(it) || it == own_digest) else {
+        bail!(
             "the cluster has upgraded to version={} since the backup: run this command with that release's vumara, \
              which has program_digest={}",
-            release.version,
-            release.program_digest
+            certified.version,
+            candidates[usize::from(saved_pin.is_some())]
         );
+    };
+    if !is_saved(digest) {
         // The number of staged programs is limited.
         sources.retain(|name, _| !name.starts_with(PROGRAM_DIRECTORY));
-        sources.insert(name, (std::env::current_exe()?, 0o755));
+        sources.insert(get_program_name(digest), (find_running_program()?, 0o755));
     }
-    Ok(())
+    sources.remove(&pin_name);
+    Ok((digest != certified.program_digest).then_some(Pin {
+        epoch,
+        upgrade_number,
+        program_digest: digest,
+    }))
+}
+
+fn get_program_name(file_name: impl Display) -> String {
+    format!("{PROGRAM_DIRECTORY}/{file_name}")
+}
+
+fn read_saved_pin(sources: &Sources) -> Result<Option<Pin>> {
+    let source = sources.get(&get_program_name(Pin::FILE_NAME));
+    let bytes = source.map(|(path, _)| fs::read(path)).transpose()?;
+    Ok(bytes.and_then(|it| Pin::parse(&it)))
 }
 
 /// Adds the links that `cluster` lacks. Fails unless a correct replica confirms its epoch, and
@@ -242,13 +271,24 @@ pub fn run_restore(arguments: RestoreArguments) -> Result<()> {
                 cluster.epoch
             ),
         }
-        if replica.is_some() {
-            add_current_program(&cluster, &mut sources)?;
-        }
     }
+    let release = (replica.is_some() && !arguments.offline)
+        .then(|| ClusterRelease::fetch(&mut cluster))
+        .flatten();
+    let pin = match &release {
+        Some(release) => add_current_program(cluster.epoch, release, &mut sources)?,
+        None => None,
+    };
     if let Some(config) = &replica {
         let genesis = fs::read(get_source(&sources, ClusterDirectory::GENESIS_FILE)?)?;
-        check_genesis_version(&SnapshotImage::new(cluster.genesis.batch, genesis))?;
+        // After an upgrade, the replica takes its state from its peers, in their format.
+        let may_have_upgraded = match &release {
+            Some(release) => release.certificate.is_some(),
+            None => sources.keys().any(|it| it.starts_with(PROGRAM_DIRECTORY)),
+        };
+        if !may_have_upgraded {
+            check_genesis_version(&SnapshotImage::new(cluster.genesis.batch, genesis))?;
+        }
         check_replica(
             &arguments,
             config,
@@ -274,6 +314,9 @@ pub fn run_restore(arguments: RestoreArguments) -> Result<()> {
             .try_for_each(|(name, (source, mode))| install_file(source, &get_path(name), *mode))
     };
     install_files(first)?;
+    if let Some(pin) = pin {
+        ProgramStore::new(&arguments.output).write_pin(pin)?;
+    }
     let changes_file = get_path(ClusterDirectory::CHANGES_FILE);
     if cluster.number() > 0 && !changes_file.exists() {
         cluster.write_changes(&changes_file)?;

@@ -6,11 +6,9 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use vumara_service::upgrade::Pin;
 
 use super::store::{Entry, Store};
-
-/// The file in the directory of staged programs that selects one of them.
-const PIN_FILE: &str = "pinned";
 
 pub struct Update<'a> {
     pub store: &'a Store,
@@ -87,7 +85,7 @@ impl<'a> Update<'a> {
     /// Makes the files below `prefix` the staged programs and the pin in `directory`, unless it has none.
     pub fn add_programs(&mut self, prefix: &str, directory: &Path) -> Result<()> {
         let mut names = list_file_names(directory)?;
-        names.retain(|name| name == PIN_FILE || hex::decode(name).is_ok());
+        names.retain(|name| name == Pin::FILE_NAME || hex::decode(name).is_ok());
         let is_deleted = |name: &str| {
             let name = name
                 .strip_prefix(prefix)
@@ -100,7 +98,7 @@ impl<'a> Update<'a> {
             match self.copy_file(&saved_name, &source)? {
                 Some(entry)
                     if *name == hex::encode(entry.digest.0)
-                        || (name == PIN_FILE && entry.byte_count > 0) =>
+                        || (name == Pin::FILE_NAME && entry.byte_count > 0) =>
                 {
                     self.files.insert(saved_name, entry);
                 }

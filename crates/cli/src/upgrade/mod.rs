@@ -9,13 +9,16 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use vumara_config::ClusterConfig;
 use vumara_protocol::{Digest, Release};
 use vumara_recovery::ServiceOwner;
 use vumara_server::{
     ProgramDescription, ReplicaConfig, fetch_status, open_installation, read_stored_cluster,
     try_state,
 };
-use vumara_service::upgrade::{FileStamp, MAX_PROGRAM_COUNT, ProgramStore};
+use vumara_service::upgrade::{
+    ClusterRelease, FileStamp, Installation, MAX_PROGRAM_COUNT, ProgramStore,
+};
 use vumara_storage::OsFileSystem;
 
 use crate::diagnostic::get_stdout;
@@ -45,12 +48,18 @@ pub enum Arguments {
         /// The `vumara` binary of another release
         program: PathBuf,
     },
-    /// Make one replica run another program from its next start until the next upgrade. That
-    /// program must have the cluster's peer protocol, formats and rules
+    /// Make one replica or observer run another program from its next start until the next upgrade.
+    /// That program must have the cluster's peer protocol, formats and rules
     Pin {
         /// The replica's replica.toml
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
+        #[arg(long, value_name = "FILE", required_unless_present = "log")]
+        config: Option<PathBuf>,
+        /// The observer's audit log directory
+        #[arg(long, value_name = "PATH", conflicts_with = "config")]
+        log: Option<PathBuf>,
+        /// The observer's cluster file [default: cluster.toml beside that directory]
+        #[arg(long, value_name = "PATH", conflicts_with = "config")]
+        cluster: Option<PathBuf>,
         /// The `vumara` binary to run
         program: PathBuf,
     },
@@ -97,18 +106,49 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 ProgramStore::new(&log_directory).stage_program(&program, MAX_PROGRAM_COUNT)?;
             format!("program_digest={digest}")
         }
-        Arguments::Pin { config, program } => {
-            ServiceOwner::find_for_replica(&config)?.refuse_root(&config)?;
-            let installation =
-                open_installation(Arc::new(OsFileSystem), &config, &load_config(&config)?)?;
-            let (digest, _) = installation.programs.stage_program(&program, usize::MAX)?;
-            installation.pin_program(digest)?;
+        Arguments::Pin {
+            config: Some(config_path),
+            program,
+            ..
+        } => {
+            ServiceOwner::find_for_replica(&config_path)?.refuse_root(&config_path)?;
+            let config = load_config(&config_path)?;
+            let installation = open_installation(Arc::new(OsFileSystem), &config_path, &config)?;
+            let digest = pin_program(&installation, read_stored_cluster(&config)?, &program)?;
             format!("The replica runs program_digest={digest} from its next start.")
+        }
+        Arguments::Pin {
+            log,
+            cluster,
+            program,
+            ..
+        } => {
+            let log_directory = log.expect("clap requires --config or --log");
+            ServiceOwner::find_for_paths(&[&log_directory.join("programs")])
+                .refuse_root(&log_directory)?;
+            let path = cluster.unwrap_or_else(|| log_directory.with_file_name("cluster.toml"));
+            let cluster = ClusterConfig::load(&path).context("pass the observer's --cluster")?;
+            let cluster = observer::adopt_newest_epoch(&cluster, &log_directory)?;
+            let installation = Installation::open_for_observer(&log_directory, &cluster);
+            let digest = pin_program(&installation, cluster, &program)?;
+            format!("The observer runs program_digest={digest} from now on.")
         }
         Arguments::Describe => serde_json::to_string(&ProgramDescription::create_own())?,
         Arguments::Trial { config } => return try_state(&config, io::stdin().lock()),
     };
     Ok(writeln!(get_stdout(), "{line}")?)
+}
+
+/// The machine may have missed an upgrade, which must not end the pin.
+fn pin_program(
+    installation: &Installation,
+    mut cluster: ClusterConfig,
+    program: &Path,
+) -> Result<Digest> {
+    let (digest, _) = installation.programs.stage_program(program, usize::MAX)?;
+    let release = ClusterRelease::fetch(&mut cluster);
+    installation.pin_program(digest, release.map_or(0, |it| it.get_upgrade_number()))?;
+    Ok(digest)
 }
 
 fn load_config(path: &Path) -> Result<ReplicaConfig> {

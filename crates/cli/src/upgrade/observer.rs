@@ -1,133 +1,112 @@
 //! Lets `vumara observer` follow the cluster to a release whose program is staged in its log directory.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use vumara_change::KeySchedule;
 use vumara_config::ClusterConfig;
-use vumara_protocol::{Digest, ReplicaId, UpgradeCertificate};
-use vumara_service::upgrade::{
-    Installation, Predecessor, compute_running_digest, create_successor, execute_program,
-    fetch_upgrade_report, report_missing_program,
-};
-use vumara_service::{Shutdown, fetch_links_from};
+use vumara_observer::load_newest_config;
+use vumara_service::upgrade::{ClusterRelease, Installation, ProgramState, create_successor};
+use vumara_service::{Shutdown, fetch_later_statements, store_statements};
 
 const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// One replica is asked per this many of those intervals.
-const POLLS_PER_REQUEST: usize = 10;
+/// The time between two requests to all replicas.
+const FETCH_INTERVAL: Duration = Duration::from_secs(1);
+const STATEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Calls `run_observer` on another thread, unless or until the cluster's program replaces this
-/// process. `load_config` returns the cluster with the links that the observer has stored.
+/// Calls `run_observer` on another thread, unless or until the selected program replaces this
+/// process. `load_config` loads the cluster file.
 pub fn follow_upgrades(
     log_directory: &Path,
     load_config: impl Fn() -> Result<ClusterConfig>,
     shutdown: &Shutdown,
-    run_observer: impl FnOnce(&Shutdown) -> Result<()> + Send,
+    run_observer: impl Fn(&Shutdown) -> Result<()> + Sync,
 ) -> Result<()> {
-    let installation = Installation::open_for_observer(log_directory, load_config()?.cluster_id);
-    installation.run_selected_program(&create_successor, shutdown)?;
-    let mut follower = UpgradeFollower {
-        recorded: installation.read_record()?.map(|it| it.0.certificate),
-        installation,
-        missing_digest: None,
+    let load_cluster = || load_newest_config(&load_config()?, log_directory);
+    while !shutdown.is_requested() {
+        let cluster = load_cluster()?;
+        Installation::open_for_observer(log_directory, &cluster)
+            .run_selected_program(&|| Ok(cluster.clone()), &create_successor)?;
+        let stop = Shutdown::default();
+        let (result, has_successor) = thread::scope(|scope| {
+            let observer = scope.spawn(|| run_observer(&stop));
+            let is_running = || !shutdown.is_requested() && !observer.is_finished();
+            let mut has_successor = false;
+            while is_running() && !has_successor {
+                // The audit log must not depend on this, so every failure is only retried.
+                has_successor = (poll_replicas(load_cluster(), log_directory, &is_running))
+                    .inspect_err(|error| tracing::debug!(%error, "cannot follow an upgrade"))
+                    .unwrap_or(false);
+            }
+            stop.request();
+            let result = observer.join();
+            (
+                result.unwrap_or_else(|payload| std::panic::resume_unwind(payload)),
+                has_successor,
+            )
+        });
+        match result {
+            Ok(()) if has_successor => {}
+            Err(error) if has_successor || has_other_program(&load_config, log_directory) => {
+                tracing::warn!("{error:#}");
+            }
+            result => return result,
+        }
+    }
+    Ok(())
+}
+
+/// Returns the newest cluster of the observer of `log_directory`, which may have missed a recovery.
+pub(super) fn adopt_newest_epoch(
+    config: &ClusterConfig,
+    log_directory: &Path,
+) -> Result<ClusterConfig> {
+    let stored = load_newest_config(config, log_directory)?;
+    store_statements(
+        log_directory,
+        &fetch_later_statements(&stored, STATEMENT_TIMEOUT),
+    )?;
+    load_newest_config(config, log_directory)
+}
+
+/// Returns whether the cluster has a program that can replace this one, which has failed.
+fn has_other_program(
+    load_config: impl Fn() -> Result<ClusterConfig>,
+    log_directory: &Path,
+) -> bool {
+    let Ok(cluster) = load_config().and_then(|it| adopt_newest_epoch(&it, log_directory)) else {
+        return false;
     };
-    let stop = Shutdown::default();
-    let successor = thread::scope(|scope| {
-        let observer = scope.spawn(|| run_observer(&stop));
-        let is_running = || !shutdown.is_requested() && !observer.is_finished();
-        let mut successor = None;
-        for replica in (0..).flat_map(|_| ReplicaId::all()) {
-            (0..POLLS_PER_REQUEST)
-                .take_while(|_| is_running())
-                .for_each(|_| thread::sleep(SHUTDOWN_POLL_INTERVAL));
-            if !is_running() {
-                break;
-            }
-            // The audit log must not depend on this, so every failure is only retried.
-            match load_config().and_then(|config| follower.poll_replica(config, replica)) {
-                Ok(None) => {}
-                Ok(program) => {
-                    successor = program;
-                    break;
-                }
-                Err(error) => tracing::debug!(%replica, %error, "cannot follow an upgrade"),
-            }
-        }
-        stop.request();
-        let result = observer
-            .join()
-            .unwrap_or_else(|payload| std::panic::resume_unwind(payload));
-        result.map(|()| successor)
-    })?;
-    match successor.filter(|_| !shutdown.is_requested()) {
-        Some(program) => Err(execute_program(
-            create_successor(&program),
-            Predecessor::Unadmitted,
-        )),
-        None => Ok(()),
-    }
+    let installation = Installation::open_for_observer(log_directory, &cluster);
+    installation.follow_cluster(&|| Ok(cluster.clone()), ProgramState::Unusable)
+        && matches!(installation.find_successor(), Ok((Some(_), _)))
 }
 
-struct UpgradeFollower {
-    installation: Installation,
-    recorded: Option<UpgradeCertificate>,
-    /// The last program that was reported as missing.
-    missing_digest: Option<Digest>,
-}
-
-impl UpgradeFollower {
-    /// Returns the program to execute, if `replica` proves a later upgrade.
-    fn poll_replica(
-        &mut self,
-        mut config: ClusterConfig,
-        replica: ReplicaId,
-    ) -> Result<Option<PathBuf>> {
-        let report = fetch_upgrade_report(config.get_replica(replica).addresses.device)?;
-        let recorded_statement = self.recorded.as_ref().map(|it| &it.statement);
-        let Some(certificate) = report
-            .certificate
-            .filter(|it| Some(&it.statement) != recorded_statement)
-        else {
-            return Ok(None);
-        };
-        fetch_links_from(replica, &mut config);
-        let is_later = |recorded: &UpgradeCertificate| {
-            recorded.statement.number > certificate.statement.number
-        };
-        if !is_in_force(&config, &certificate)
-            || (self.recorded.as_ref()).is_some_and(|it| is_later(it) && is_in_force(&config, it))
-        {
-            return Ok(None);
-        }
-        let release = certificate.statement.release.clone();
-        let running_digest = compute_running_digest()?;
-        let digest = release.program_digest;
-        let program = self.installation.programs.find_program(digest);
-        if program.is_none() && digest != running_digest {
-            if self.missing_digest.replace(digest) != Some(digest) {
-                report_missing_program(digest);
-            }
-            return Ok(None);
-        }
-        tracing::info!(version = release.version, program_digest = %digest, "following an upgrade");
-        self.installation.complete_upgrade(&certificate)?;
-        self.recorded = Some(certificate);
-        Ok(program.filter(|_| digest != running_digest))
-    }
-}
-
-/// Returns whether `certificate` is valid, and belongs to a published link of this epoch. Replaced
-/// keys could sign one for any earlier tick.
-fn is_in_force(config: &ClusterConfig, certificate: &UpgradeCertificate) -> bool {
-    let (chain, statement) = (config.to_chain(), &certificate.statement);
-    let has_link = chain.iter_links().any(|link| {
-        (
-            link.amendment.number,
-            link.epoch,
-            link.first_tick.wrapping_sub(1),
-        ) == (statement.number, config.epoch, statement.get_last_tick())
+/// Waits for one interval, asks the replicas, and returns whether another program is selected.
+fn poll_replicas(
+    cluster: Result<ClusterConfig>,
+    log_directory: &Path,
+    is_running: &dyn Fn() -> bool,
+) -> Result<bool> {
+    let (sender, receiver) = mpsc::channel();
+    // It is not joined, so that a stalled replica delays no shutdown.
+    thread::spawn(move || {
+        thread::sleep(FETCH_INTERVAL);
+        let response = cluster.map(|mut it| (ClusterRelease::fetch(&mut it), it));
+        _ = sender.send(response);
     });
-    has_link && (certificate.verify(&KeySchedule::create_audit_cluster(chain))).is_ok()
+    let response = loop {
+        match receiver.recv_timeout(SHUTDOWN_POLL_INTERVAL) {
+            Err(RecvTimeoutError::Timeout) if is_running() => {}
+            response => break response,
+        }
+    };
+    let (Some(release), cluster) = response?? else {
+        return Ok(false);
+    };
+    let installation = Installation::open_for_observer(log_directory, &cluster);
+    installation.follow_release(&cluster, &release, ProgramState::Usable)?;
+    Ok(installation.find_successor()?.0.is_some())
 }

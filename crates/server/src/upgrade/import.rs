@@ -75,7 +75,8 @@ pub fn import_pending_upgrade(
     );
     Ok(Some(LastUpgrade {
         certificate: record.certificate,
-        is_admitted: Predecessor::read_environment() == Some(Predecessor::Admitted),
+        is_admitted: Predecessor::read_environment() == Some(Predecessor::Admitted)
+            && !record.is_history_lost,
     }))
 }
 

@@ -32,7 +32,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use vumara_config::ClusterConfig;
+use vumara_config::{ClusterConfig, ConfigError};
 use vumara_consensus::timing::WINDOW_TICKS;
 use vumara_consensus::{Micros, Node, UpgradeExport};
 use vumara_execution::{SharedUpgradeReport, export_snapshot};
@@ -43,7 +43,7 @@ use vumara_service::upgrade::{
     create_successor, execute_program, fetch_upgrade_report, find_running_program,
     report_missing_program,
 };
-use vumara_storage::{FileSystem, SnapshotStore};
+use vumara_storage::{FileSystem, SnapshotStore, StorageError};
 
 use crate::ReplicaConfig;
 use crate::persistence::get_storage_identity;
@@ -59,6 +59,30 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const FETCH_INTERVAL: Duration = Duration::from_millis(500);
 /// A replica that has applied no tick for this long may have been left in an ended release.
 const STALL_TIMEOUT_MS: u64 = 250;
+
+/// The context of an error in reading intact data, which another release must have written.
+#[derive(Debug)]
+pub(crate) struct UnreadableData;
+
+impl std::fmt::Display for UnreadableData {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("another release has written the data directory")
+    }
+}
+
+impl UnreadableData {
+    /// Adds the context to `error`, unless it is a failure of the disk, the lock or the identity.
+    pub fn classify_error(error: anyhow::Error) -> anyhow::Error {
+        let is_format_error = match error.downcast_ref::<StorageError>() {
+            Some(cause) => matches!(cause, StorageError::UnsupportedVersion { .. }),
+            None => !error.is::<ConfigError>(),
+        };
+        match is_format_error {
+            true => error.context(Self),
+            false => error,
+        }
+    }
+}
 
 /// Returns the installation of the replica whose file `config_path` has `config`.
 pub fn open_installation(
@@ -137,7 +161,7 @@ impl Upgrader {
     /// Returns at a shutdown or a failure.
     pub fn run(self, shutdown: &Shutdown) -> Result<()> {
         let mut fetchers: [Option<JoinHandle<()>>; REPLICA_COUNT] = Default::default();
-        let mut fetched_at = Instant::now();
+        let (mut fetched_at, mut was_ready) = (Instant::now(), false);
         while !shutdown.is_requested() {
             match self.channels.exports.recv_timeout(POLL_INTERVAL) {
                 Ok(export) => {
@@ -148,6 +172,12 @@ impl Upgrader {
                 Err(mpsc::RecvTimeoutError::Disconnected) => break,
             }
             let status = self.status.get_status();
+            if status.is_ready
+                && !std::mem::replace(&mut was_ready, true)
+                && let Err(error) = self.installation.delete_outdated_pin(status.upgrade.number)
+            {
+                tracing::warn!("{error:#}");
+            }
             let is_ending = status.upgrade.missing_program.is_none()
                 && (status.node.upgrade_tick)
                     .is_some_and(|it| status.node.tick + WINDOW_TICKS >= it);
@@ -211,11 +241,8 @@ impl Upgrader {
             .select_program(Some(&certificate.statement))?;
         let digest = selected.unwrap_or(release.program_digest);
         let Some(program) = self.find_program(digest)? else {
-            self.status.update_upgrade(|status| {
-                if status.missing_program.replace(digest) != Some(digest) {
-                    report_missing_program(digest);
-                }
-            });
+            report_missing_program(digest);
+            (self.status).update_upgrade(|status| status.missing_program = Some(digest));
             return Ok(());
         };
         tracing::info!(
@@ -248,6 +275,6 @@ impl Upgrader {
             true => Predecessor::Admitted,
             false => Predecessor::Unadmitted,
         };
-        Err(execute_program(command, predecessor))
+        Err(execute_program(command, digest, predecessor))
     }
 }

@@ -21,7 +21,7 @@ use vumara_execution::{
     export_snapshot, import_snapshot, read_snapshot_chain,
 };
 use vumara_protocol::{BatchId, Digest, Identity, Release, SnapshotImage, TrialStatement};
-use vumara_service::upgrade::ProgramStore;
+use vumara_service::upgrade::{ProgramStore, create_running_statement, identify_running_program};
 use vumara_service::{Shutdown, TrialStatus};
 use vumara_storage::SnapshotStore;
 
@@ -96,6 +96,7 @@ impl TrialThread {
     /// A result lasts until its file or the configuration changes.
     pub fn run(self, shutdown: &Shutdown) -> Result<()> {
         let (mut trials, mut listed_at) = (BTreeMap::<Digest, TrialStatus>::new(), Instant::now());
+        self.publish_trials(&trials);
         while !shutdown.is_requested() {
             thread::sleep(SHUTDOWN_POLL_INTERVAL);
             if listed_at.elapsed() < DIRECTORY_POLL_INTERVAL {
@@ -139,15 +140,18 @@ impl TrialThread {
     }
 
     fn publish_trials(&self, trials: &BTreeMap<Digest, TrialStatus>) {
-        let sign_trial = |trial: &TrialStatus| {
-            let statement = TrialStatement {
+        let create_statement = |trial: &TrialStatus| {
+            Some(TrialStatement {
                 configuration_number: trial.configuration_number,
                 release: trial.result.clone().ok()?,
-            };
-            let signature = statement.sign(&self.identity);
-            Some((statement, signature))
+            })
         };
-        let signed = trials.values().filter_map(sign_trial).collect();
+        let upgrade_number = self.status.get_status().upgrade.number;
+        let running = (identify_running_program().ok())
+            .map(|digest| create_running_statement(upgrade_number, digest));
+        let signed = (trials.values().filter_map(create_statement).chain(running))
+            .map(|statement| (statement.clone(), statement.sign(&self.identity)))
+            .collect();
         self.report.update_report(|report| report.trials = signed);
         (self.status).update_upgrade(|status| status.trials = trials.values().cloned().collect());
     }

@@ -1,5 +1,6 @@
 //! The directory of staged programs. Each file is named by its digest.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fs::{self, File, Permissions};
 use std::io;
@@ -78,17 +79,32 @@ impl ProgramStore {
         Some((metadata.ino(), metadata.ctime(), metadata.ctime_nsec()))
     }
 
-    /// Lists the first [`MAX_PROGRAM_COUNT`] unverified programs.
+    /// Lists the [`MAX_PROGRAM_COUNT`] unverified programs that were staged last. Pins and recoveries
+    /// can add more.
     pub fn list_programs(&self) -> Vec<(Digest, FileStamp)> {
         let entries = fs::read_dir(&self.directory)
             .into_iter()
             .flatten()
             .flatten();
-        let programs: BTreeMap<_, _> = entries
+        let mut programs: Vec<_> = entries
             .filter_map(|entry| parse_digest(entry.file_name().to_str()?))
             .filter_map(|digest| Some((digest, self.read_stamp(digest)?)))
             .collect();
-        programs.into_iter().take(MAX_PROGRAM_COUNT).collect()
+        programs.sort_by_key(|&(digest, (_, seconds, nanoseconds))| {
+            (Reverse((seconds, nanoseconds)), digest)
+        });
+        programs.truncate(MAX_PROGRAM_COUNT);
+        programs
+    }
+
+    pub(super) fn create_directory(&self) -> io::Result<()> {
+        if !self.directory.exists() {
+            fs::create_dir(&self.directory)?;
+            // The replica may run as another user.
+            fs::set_permissions(&self.directory, Permissions::from_mode(0o755))?;
+            sync_parent_directory(&self.directory)?;
+        }
+        Ok(())
     }
 
     /// Returns the path of the staged program, if its content has `digest`.
@@ -113,12 +129,7 @@ impl ProgramStore {
         let mut input = File::open(source).with_context(|| source.display().to_string())?;
         let describe_failure = || format!("cannot write to {}", self.directory.display());
         let mut copy_program = || {
-            if !self.directory.exists() {
-                fs::create_dir(&self.directory)?;
-                // The replica may run as another user.
-                fs::set_permissions(&self.directory, Permissions::from_mode(0o755))?;
-                sync_parent_directory(&self.directory)?;
-            }
+            self.create_directory()?;
             let mut copy = tempfile::NamedTempFile::new_in(&self.directory)?;
             io::copy(&mut input, copy.as_file_mut())?;
             (copy.as_file()).set_permissions(Permissions::from_mode(0o755))?;
