@@ -29,8 +29,7 @@ The first version missed 7 or more of 1,500 histories, all with a block that is 
 
 Then 4,000 histories of 150 batches had no miss. CI runs 102.
 
-These are left to the period, because each follows a wait of 8 s or more, or needs a search of the whole queue, or changes no permission: a border claim that stops being `Ready` or becomes `Due`, a sensor that falls silent, the expiry of a
-withholding or of a 60 s claim, and a claim that ends because a third train's ticket closes a cycle.
+That test had no time, switches or changes. [A later one](notified-events.md) has them.
 
 ## Choices
 

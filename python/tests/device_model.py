@@ -255,6 +255,8 @@ class TrainModel(DeviceModel):
         self.newest = self.accepted = (0, 0)
         self.reply, self.blocks, self.is_refused = None, [], False
         self.sight_links = set()
+        # Whether the application's newest request has an answer, so that only repetitions follow.
+        self.is_answered = False
 
     def call_application(self):
         if self.random.random() < 0.05:
@@ -266,7 +268,7 @@ class TrainModel(DeviceModel):
             del path[1]
         if self.random.random() < 0.15:
             path = [segment + 1 for segment in reversed(path)]
-        self.path = path
+        self.path, self.is_answered = path, False
         self.retain_blocks(path)
         assert self.make_call("send_move", *path)
 
@@ -278,7 +280,10 @@ class TrainModel(DeviceModel):
             self.blocks.append(blocks[segment // 2])
 
     def check_input(self, _):
-        self.newest = (self.now_ms, self.now_ms + self.lifetime_ms)
+        if self.is_answered:
+            assert self.now_ms < self.newest[1], "a lapsed request is repeated"
+        else:
+            self.newest = (self.now_ms, self.now_ms + self.lifetime_ms)
 
     def change_lifetime(self):
         super().change_lifetime()
@@ -326,6 +331,7 @@ class TrainModel(DeviceModel):
             return
         self.reply, self.is_refused = decode_value(TrainReply, decision), False
         if outcome is Outcome.EXECUTED:
+            self.is_answered = True
             self.record_sight(self.reply.authority)
             self.blocks = list(self.reply.authority)
             self.retain_blocks(self.path)

@@ -178,6 +178,10 @@ def test_notifications_of_successive_liars_do_not_add_up(mock, train, is_reconne
         mock.clock.now_ms += 3_000
     send_notifications(mock, [2], FORGED_HEIGHT)
     mock.sockets[2].send_frame(FrameType.PONG)
+    if is_reconnected:
+        # The new connection is the third vote for one repetition, but not for the forged height.
+        assert train.poll_transmission() is not None
+        certify_input(train, encode_reply(), height=ANSWER_HEIGHT + 1)
     assert train.poll_transmission() is None
 
 
@@ -241,6 +245,49 @@ def test_repetition_that_is_sent_again_after_replace_keys_does_not_renew_either(
     certify_input(train, outcome=SessionOutcome.SESSION_MISMATCH, session=1, height=12)
     certify_input(train, encode_reply(Described()), height=13)
     certify_input(train, encode_reply(), height=14)
+    mock.clock.now_ms += 1_000
+    assert get_permitted_segments(train) == []
+
+
+def test_new_session_gets_a_repetition_that_renews_no_permission(mock, train):
+    mock.clock.now_ms += 19_000
+    train.replace_keys(dataclasses.replace(train.keys))
+    certify_input(train, outcome=SessionOutcome.SESSION_MISMATCH, session=1, height=12)
+    certify_input(train, encode_reply(Described()), height=13)
+    assert train.poll_transmission().kind is InputKind.REQUEST
+    certify_input(train, encode_reply(), height=14)
+    assert (get_permitted_segments(train), train.poll_transmission()) == (PATH, None)
+    mock.clock.now_ms += 1_000
+    assert get_permitted_segments(train) == []
+
+
+def test_new_connection_counts_as_a_notification_of_its_replica(mock, train):
+    def reconnect_replicas(replicas):
+        for replica in replicas:
+            mock.sockets[replica] = MockSocket(mock.sockets[replica].connection, mock.clock)
+        return train.poll_transmission()
+
+    assert reconnect_replicas(LIARS * 2) is None
+    assert reconnect_replicas([2]) is not None
+    certify_input(train, encode_reply(), height=30)
+    assert reconnect_replicas(LIARS) is None
+    assert notify_device(train, 29, replicas=[4]) is None
+    assert notify_device(train, 30, replicas=[4]) is not None
+
+
+@pytest.mark.parametrize(("path", "expected"), [(PATH, PATH), (PATH[:2], PATH[:2])])
+def test_reply_to_a_repetition_is_adopted_if_only_equal_requests_follow(
+    mock, train, path, expected
+):
+    notify_device(train, 11)
+    certify_input(train, encode_reply(changes={4: {"is_stopped": True}}), height=12)
+    mock.clock.now_ms += 19_000
+    repetition = notify_device(train, 13)
+    for requested_path in (path, PATH):
+        train.send_move(requested_path)
+        train.poll_transmission()
+    certify_input(train, encode_reply(), sent=repetition, height=14)
+    assert get_permitted_segments(train) == expected
     mock.clock.now_ms += 1_000
     assert get_permitted_segments(train) == []
 
@@ -316,6 +363,14 @@ def test_only_an_urgent_repetition_supersedes_a_report_and_none_with_priority(se
     assert notify_device(sensor, 50, is_urgent=True) is None
     certify_input(sensor, height=41)
     assert sensor.poll_transmission().reference_height == 50
+
+
+def test_low_height_from_liars_is_corrected_once_before_its_acknowledgement(sensor):
+    assert notify_device(sensor, 30, True, [2]) is None
+    assert notify_device(sensor, 25, True, LIARS).reference_height == 25
+    assert notify_device(sensor, 29, True, LIARS) is None
+    assert notify_device(sensor, 30, True, [3, 4]).reference_height == 30
+    assert notify_device(sensor, 40, True) is None
 
 
 def test_notified_height_dates_no_request(mock, train):

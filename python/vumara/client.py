@@ -433,6 +433,7 @@ class Client:
     def _handle_frame(self, connection: Connection, frame_type: int, body: bytes) -> None:
         if frame_type == FrameType.HELLO:
             for device in self._devices.values():
+                device.handle_connection(connection.replica)
                 self._resend_input(connection, device)
         elif frame_type == FrameType.KEY_RESPONSE:
             self._handle_key_response(connection, body)

@@ -289,6 +289,9 @@ class Device(ABC):
         if is_urgent:
             self._urgently_notified.add_vote(replica, height)
 
+    def handle_connection(self, replica: int) -> None:  # noqa: B027 - only a train reacts
+        """Record that `replica` has a new connection."""
+
     def handle_occupation(  # noqa: B027 - only a train holds blocks
         self, replica: int, height: int, segment: int
     ) -> None:

@@ -1,6 +1,7 @@
 """Counts the notifications of one device. This module performs no I/O."""
 
 from collections import Counter
+from collections.abc import Set
 
 from .config import REPLICA_COUNT
 from .voter import QUORUM_SIZE
@@ -24,6 +25,16 @@ class NotifiedHeight:
         if height > self.height and height > self._heights[replica]:
             self._heights[replica] = height
             self.height = max(self.height, sorted(self._heights)[-QUORUM_SIZE])
+
+    @property
+    def is_matched(self) -> bool:
+        """Whether 3 replicas have notified exactly `height`, so that no faulty one lowered it."""
+        return self._heights.count(self.height) >= QUORUM_SIZE
+
+    def is_reached(self, height: int, assumed_replicas: Set[int]) -> bool:
+        """Return whether 3 replicas have notified `height`, if `assumed_replicas` count as such."""
+        voters = {replica for replica, it in enumerate(self._heights) if it >= height}
+        return self.height >= height or len(voters | assumed_replicas) >= QUORUM_SIZE
 
     def discard_votes(self, replica: int) -> None:
         """Forget the notifications of `replica`. `height` stays, like a certificate."""

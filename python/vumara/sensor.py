@@ -36,6 +36,8 @@ class Sensor(Device):
     NEEDS_STORED_EPOCH = True
 
     def __init__(self, context: DeviceContext, keys: DeviceKeys) -> None:
+        # A repetition at a height that 3 replicas have not notified exactly.
+        self._unmatched_repetition: PendingInput | None = None
         super().__init__(context, keys)
         self.acknowledged_state: SensorState | None = None
         """The state in the newest certified report, unless another process has taken over."""
@@ -168,7 +170,8 @@ class Sensor(Device):
         """Report a `CLEAR` again if that gives it the notified height.
 
         Only an urgent repetition supersedes a report, and only one without priority, which may have
-        been shed. So notifications cannot keep the sensor from being acknowledged.
+        been shed, or one whose height a faulty replica may have lowered. So notifications cannot
+        keep the sensor from being acknowledged.
         """
         height, observation, reported = self._notified.height, self._observation, self._reported
         if height <= self._reported_height or not (self.is_open and observation and reported):
@@ -176,12 +179,14 @@ class Sensor(Device):
         if observation.state is not SensorState.CLEAR or reported.state is not SensorState.CLEAR:
             return
         is_urgent = self._urgently_notified.height > self._reported_height
-        if self.pending and (not self.pending.input.is_unchanged or not is_urgent):
+        is_correction = self.pending is self._unmatched_repetition and self._notified.is_matched
+        if self.pending and not (is_urgent and (self.pending.input.is_unchanged or is_correction)):
             return
         is_valid = observation.reference_height >= height or self._is_current(observation)
         if is_valid and self._repetition_limit.claim_repetition(self._clock()):
             self._reported, self._is_repeating = observation, True
             self._submit_input(b"")
+            self._unmatched_repetition = None if self._notified.is_matched else self.pending
 
     def _is_due(self, observation: _Observation) -> bool:
         reported = self._reported

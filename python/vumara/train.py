@@ -4,7 +4,7 @@ from abc import abstractmethod
 from collections.abc import Collection, Iterable, Sequence
 
 from .borsh import decode_value, encode_value
-from .config import Cluster, DeviceKeys
+from .config import REPLICA_COUNT, Cluster, DeviceKeys
 from .device import Device, DeviceContext, PendingInput
 from .errors import ConfigError, EncodingError
 from .layout import Topology, compute_distance_m
@@ -40,6 +40,9 @@ class BaseTrain(Device):
         # The height of the newest certified reply, also to a refused or superseded request.
         self._reply_height = 0
         self._occupations = OccupationVotes()
+        # The replicas whose connection or session is newer than the last request. Their
+        # notifications of it may be lost, and they may send no later ones.
+        self._reconnected: set[int] = set()
 
     @property
     def is_waiting(self) -> bool:
@@ -62,6 +65,10 @@ class BaseTrain(Device):
         """
         super().follow_cluster(cluster)
         self._limit_lifetime(cluster.permission_lifetime_ms)
+
+    def handle_connection(self, replica: int) -> None:
+        """Count the new connection of `replica` as a notification."""
+        self._reconnected.add(replica)
 
     def handle_occupation(self, replica: int, height: int, segment: int) -> None:
         """Count the statement of `replica`. Beyond its limit, it counts as a notification."""
@@ -93,7 +100,9 @@ class BaseTrain(Device):
         refused again, unlike a `Move` in place of a `Register`, which would release blocks.
         """
         request, height = self.request, self._answer_height
-        if height is None or self._notified.height < height or self.pending or not self.is_open:
+        if height is None or self.pending or not self.is_open:
+            return
+        if not self._notified.is_reached(height, self._reconnected):
             return
         now_ms = self._clock()
         if not request or not request.path or not self._lease.is_valid(now_ms):
@@ -130,6 +139,7 @@ class BaseTrain(Device):
     def _prepare_header(self, now_ms: int) -> tuple[int, int]:
         # The reply to this request covers all that correct replicas have stated so far.
         self._occupations, self._is_request_sent = OccupationVotes(), True
+        self._reconnected.clear()
         return ACCEPTS_UNCONFIRMED, self._heights.find_oldest_height(now_ms)
 
     def _is_answer_useful(self, superseded: PendingInput, now_ms: int) -> bool:
@@ -151,6 +161,7 @@ class BaseTrain(Device):
         reply: TrainReply = decode_value(TrainReply, answer.decision)
         self.reply, self._reply_height = reply, answer.height
         if answered.input.kind is InputKind.OPEN:
+            self._reconnected.update(range(REPLICA_COUNT))
             self._convert_executed_registration(reply)
             if not self.permission.apply_description(reply):
                 self._limit_lifetime(0)
@@ -169,6 +180,11 @@ class BaseTrain(Device):
 
 class Train(BaseTrain):
     """Requests blocks, and tells on which of them the train may move."""
+
+    def __init__(self, context: DeviceContext, keys: DeviceKeys) -> None:
+        super().__init__(context, keys)
+        # A repetition that only equal requests have superseded, and its lease.
+        self._equal_repetition: tuple[PendingInput, Lease] | None = None
 
     def send_registration(self, path: Sequence[int]) -> None:
         """Claim the segments on which the train stands, rear first."""
@@ -216,6 +232,29 @@ class Train(BaseTrain):
 
     def _convert_registration(self, path: tuple[int, ...]) -> Request:
         return Move(path, 0)
+
+    def _submit_input(self, payload: bytes) -> None:
+        if self._equal_repetition and self._equal_repetition[0].input.payload != payload:
+            self._equal_repetition = None
+        super()._submit_input(payload)
+        if self._answer_height is not None and self.pending and self.is_open:
+            self._equal_repetition = self.pending, self._lease
+
+    def _limit_lifetime(self, lifetime_ms: int) -> None:
+        super()._limit_lifetime(lifetime_ms)
+        if self._equal_repetition:
+            repetition, lease = self._equal_repetition
+            self._equal_repetition = repetition, lease.limit_lifetime(lifetime_ms)
+
+    def _handle_superseded_answer(self, answered: PendingInput, answer: Answer) -> None:
+        """Adopt the reply to a repetition, unless a later request may give up one of its blocks."""
+        if not self._equal_repetition or self._equal_repetition[0] is not answered:
+            super()._handle_superseded_answer(answered, answer)
+            return
+        self._reply_height = answer.height
+        reply = decode_value(TrainReply, answer.decision)
+        self.permission.apply_reply(reply, self._equal_repetition[1])
+        self._apply_occupations()
 
     def _prepare_header(self, now_ms: int) -> tuple[int, int]:
         if self._answer_height is None:

@@ -145,6 +145,10 @@ impl Authority for DefectiveAuthority {
         self.inner.open_session(train)
     }
 
+    fn is_ticket_grantable(&self, train: TrainId) -> bool {
+        self.inner.is_ticket_grantable(train)
+    }
+
     fn continue_session(&self, train: TrainId) -> TrainReply {
         self.inner.continue_session(train)
     }

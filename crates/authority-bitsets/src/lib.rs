@@ -340,6 +340,10 @@ impl Authority for BitsetAuthority {
         self.continue_session(train)
     }
 
+    fn is_ticket_grantable(&self, train: TrainId) -> bool {
+        (self.tickets.by_train.get(train)).is_some_and(|ticket| self.is_unobstructed(train, ticket))
+    }
+
     fn continue_session(&self, train: TrainId) -> TrainReply {
         let mut reply = self.build_reply(train, self.time_ms, Outcome::Described, Vec::new());
         for held in &mut reply.authority {

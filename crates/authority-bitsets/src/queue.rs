@@ -22,6 +22,14 @@ impl BitsetAuthority {
         });
         (masks.merge_unavailable() == passing).then_some(passing)
     }
+
+    /// Whether the `ticket` of `train` has no entry with an obstacle or a claimant.
+    pub(crate) fn is_unobstructed(&self, train: TrainId, ticket: &PackedTicket) -> bool {
+        let masks = self.gather_obstacles(train, &ticket.segments, self.time_ms);
+        let mut search = QueueSearch::new(self, train);
+        masks.merge_unavailable() | masks.awaiting_clear == 0
+            && (ticket.blocks.iter()).all(|&it| search.list_claimants(it, ticket.number).is_empty())
+    }
 }
 
 /// How far the tickets of one block have been read.

@@ -150,6 +150,11 @@ impl Authority for State {
         self.continue_session(train)
     }
 
+    fn is_ticket_grantable(&self, train: TrainId) -> bool {
+        (self.tickets.find_ticket(train, self.time_ms))
+            .is_some_and(|it| queue::is_grantable(self, it))
+    }
+
     fn continue_session(&self, train: TrainId) -> TrainReply {
         let mut reply =
             replies::build_train_reply(self, train, self.time_ms, Outcome::Described, Vec::new());

@@ -142,6 +142,17 @@ impl<'a> QueueView<'a> {
     }
 }
 
+/// Tests whether a request that continues `ticket` would take its entries.
+pub fn is_grantable(state: &State, ticket: &Ticket) -> bool {
+    let (view, mut queue) = (
+        TrainView::new(state, ticket.train),
+        QueueView::new(state, ticket.train),
+    );
+    (ticket.entries.iter()).all(|entry| view.find_obstacle(entry.segment, state.time_ms).is_none())
+        && iter_awaited_blocks(&state.configuration.layout, ticket)
+            .all(|block| queue.list_claimants(block, ticket.number).is_empty())
+}
+
 /// Returns the tickets that count in `block`, oldest first.
 fn iter_leading_tickets(state: &State, block: BlockId) -> impl Iterator<Item = &Ticket> {
     (state.tickets.iter_older(block, u64::MAX, state.time_ms)).take(MAX_DEPENDENCY_COUNT + 1)

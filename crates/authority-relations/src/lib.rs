@@ -161,6 +161,10 @@ impl Authority for Database {
         self.continue_session(train)
     }
 
+    fn is_ticket_grantable(&self, train: TrainId) -> bool {
+        (self.tickets.get(train)).is_some_and(|ticket| !self.has_obstructed_entry(ticket))
+    }
+
     fn continue_session(&self, train: TrainId) -> TrainReply {
         let mut reply =
             self.select_train_reply(train, self.time_ms, Outcome::Described, Vec::new());

@@ -42,6 +42,17 @@ impl Database {
         self.classify_entries(ticket).all(|(_, _, is_due)| is_due)
     }
 
+    /// Whether an entry of `ticket` joins with an obstacle or a claimant.
+    pub fn has_obstructed_entry(&self, ticket: &Ticket) -> bool {
+        let requester = self.select_requester(ticket.train, self.time_ms);
+        let mut queue = QueueView::new(self);
+        ticket.entries.iter().any(|entry| {
+            let block = self.configuration.layout.segment_block(entry.segment);
+            (self.select_obstacle(&requester, entry.segment, block)).is_some()
+                || !(queue.select_claimants(ticket.train, block, ticket.number)).is_empty()
+        })
+    }
+
     /// Returns `(block, is_available, is_due)` for each entry of `ticket`.
     fn classify_entries(&self, ticket: &Ticket) -> impl Iterator<Item = (BlockId, bool, bool)> {
         let requester = self.select_requester(ticket.train, self.time_ms);

@@ -199,6 +199,11 @@ impl Authority for Tables {
         self.describe_session(train)
     }
 
+    fn is_ticket_grantable(&self, train: TrainId) -> bool {
+        (self.tickets.get_ticket(train, self.batch_time_ms))
+            .is_some_and(|it| self.can_grant_entries(it))
+    }
+
     fn continue_session(&self, train: TrainId) -> TrainReply {
         self.describe_session(train)
     }

@@ -163,6 +163,16 @@ impl Tables {
             .map(|entry| self.get_block(entry.segment))
     }
 
+    /// Whether no entry of `ticket` has an obstacle, or is queued for an older ticket.
+    pub(crate) fn can_grant_entries(&self, ticket: &Ticket) -> bool {
+        let context = self.build_obstacle_context(ticket.train, self.batch_time_ms);
+        let mut cache = QueueCache::default();
+        let mut search = QueueSearch::new(self, ticket.train, &mut cache);
+        (ticket.entries.iter()).all(|entry| self.find_obstacle(&context, entry.segment).is_none())
+            && (self.list_ticket_blocks(ticket))
+                .all(|block| search.list_claimants(block, ticket.number).is_empty())
+    }
+
     /// Returns each ticket that is older than `ticket`, once per block that the two share.
     pub(crate) fn list_preceding_tickets(&self, ticket: &Ticket) -> impl Iterator<Item = &Ticket> {
         self.list_ticket_blocks(ticket).flat_map(|block| {

@@ -153,6 +153,13 @@ pub trait Authority: Send {
     /// Describes a train to a session opening that continues its session, and so withholds nothing.
     fn continue_session(&self, train: TrainId) -> TrainReply;
 
+    /// Returns whether `train` has a ticket, none of whose entries has an obstacle at the batch time
+    /// or is queued against its number (rule 25). Only notifications depend on it, and the rules of
+    /// earlier releases cause none.
+    fn is_ticket_grantable(&self, _train: TrainId) -> bool {
+        false
+    }
+
     /// Continues under `next` (rule 27), or changes nothing. `next` has no fewer blocks, segments,
     /// trains or dispatchers, and keeps every segment's block. `successions` ascend by `retired`, each
     /// of which exists or is retired incompletely, and all successors are blocks that `next` adds.

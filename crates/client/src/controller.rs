@@ -147,7 +147,7 @@ impl Controller {
     }
 
     pub(crate) fn repeat_notified_report(&mut self, now: Micros, outbox: &mut Outbox) {
-        if self.session.is_repetition_due() && !self.may_obtain_command(now) {
+        if self.session.is_repetition_due(Default::default()) && !self.may_obtain_command(now) {
             self.repeat_observation(now, outbox);
         }
     }

@@ -65,6 +65,8 @@ pub(crate) struct Permission {
     request_sent_us: Micros,
     /// The shortest lifetime that has applied since then.
     request_lifetime_us: Micros,
+    /// That of the newest repetition, which a later request of the application may have superseded.
+    repetition_validity: Validity,
     /// What the newest request of a network client's application allows the requests that follow from it.
     network_validity: Validity,
 }
@@ -208,6 +210,18 @@ impl Permission {
         (self.request_sent_us, self.request_lifetime_us) = (now, lifetime_us);
     }
 
+    /// Records that a repetition of the application's newest request is sent.
+    pub(crate) fn record_repetition(&mut self) {
+        self.repetition_validity = self.get_request_validity();
+    }
+
+    fn get_request_validity(&self) -> Validity {
+        Validity {
+            sent_us: self.request_sent_us,
+            lapses_at_us: self.get_request_deadline(),
+        }
+    }
+
     /// Like [`Self::record_request`], for a network client, which may send this area nothing yet.
     pub(crate) fn record_network_request(&mut self, now: Micros, lifetime_us: Micros) {
         self.network_validity = Validity {
@@ -235,6 +249,7 @@ impl Permission {
     pub(crate) fn limit_lifetime(&mut self, lifetime_us: Micros) {
         self.request_lifetime_us = self.request_lifetime_us.min(lifetime_us);
         self.validity.limit_lifetime(lifetime_us);
+        self.repetition_validity.limit_lifetime(lifetime_us);
         self.network_validity.limit_lifetime(lifetime_us);
         for block in &mut self.unconfirmed_blocks {
             block.validity.limit_lifetime(lifetime_us);
@@ -299,6 +314,15 @@ impl Permission {
     /// Adopts the certified `reply` to the newest request, or to a repetition of it. An unconfirmed
     /// block stays as it was permitted, and the reply does not renew it.
     pub(crate) fn adopt_reply(&mut self, reply: TrainReply) {
+        self.adopt_reply_with_validity(reply, self.get_request_validity());
+    }
+
+    /// Like [`Self::adopt_reply`], for a repetition that only equal requests have superseded.
+    pub(crate) fn adopt_superseded_repetition(&mut self, reply: TrainReply) {
+        self.adopt_reply_with_validity(reply, self.repetition_validity);
+    }
+
+    fn adopt_reply_with_validity(&mut self, reply: TrainReply, validity: Validity) {
         self.unconfirmed_blocks = self.list_unconfirmed_blocks(&reply);
         (self.admitted_segments).retain(|&segment| {
             find_index(&reply.authority, segment).is_some_and(|it| is_unconfirmed_clear(&reply, it))
@@ -307,17 +331,14 @@ impl Permission {
             .extend(iter_admitted_segments(&reply));
         self.has_later_stop = false;
         if matches!(reply.outcome, Outcome::Accepted(_)) {
-            self.validity = Validity {
-                sent_us: self.request_sent_us,
-                lapses_at_us: self.get_request_deadline(),
-            };
+            self.validity = validity;
         }
         let blocks = (reply.authority.iter().enumerate()).map(|(index, held)| {
             update_block(&reply, index, find_block(&self.relied_blocks, held.segment))
         });
         self.relied_blocks = blocks.collect();
         self.known_blocks = Vec::from_iter(self.relied_blocks.iter().map(|&held| HeldBlock {
-            is_stopped: held.is_stopped || self.has_lapsed(self.request_sent_us, held.segment),
+            is_stopped: held.is_stopped || self.has_lapsed(validity.sent_us, held.segment),
             ..held
         }));
         // A refusal lists the earlier path, which may run the other way.

@@ -36,6 +36,8 @@ enum NotificationState {
     ReportDue,
     /// The next acknowledgement decides whether another report is needed.
     AwaitingAcknowledgement,
+    /// The same, unless 3 replicas match in a higher height. A faulty one may have chosen the sent one.
+    AwaitingMatch,
 }
 
 /// An acknowledgement whose tag has not been checked.
@@ -147,7 +149,12 @@ impl Sensor {
         let is_outdated = self.newest.state == Some(SensorState::Clear)
             && self.sent_height < self.session.get_notified_height()
             && self.session.has_free_sequence();
-        if !is_outdated || self.notification_state == NotificationState::AwaitingAcknowledgement {
+        let may_repeat = match self.notification_state {
+            NotificationState::AwaitingAcknowledgement => false,
+            NotificationState::AwaitingMatch => self.is_notified_height_matched(),
+            _ => true,
+        };
+        if !is_outdated || !may_repeat {
             return;
         }
         if self.unacknowledged_occupied.is_some() {
@@ -165,6 +172,10 @@ impl Sensor {
         {
             (outbox.events).push_back(Event::ObservationRequested { sensor });
         }
+    }
+
+    fn is_notified_height_matched(&self) -> bool {
+        (self.session.notifications.as_ref()).is_some_and(|it| it.is_height_matched())
     }
 
     /// Opens a session with `keys`, in which an unacknowledged observation is sent again.
@@ -254,7 +265,10 @@ impl Sensor {
         self.is_repeat_due =
             observation.state == Some(SensorState::Clear) && heights.is_newest_stale(now);
         if self.notification_state == NotificationState::ReportDue {
-            self.notification_state = NotificationState::AwaitingAcknowledgement;
+            self.notification_state = match self.is_notified_height_matched() {
+                true => NotificationState::AwaitingAcknowledgement,
+                false => NotificationState::AwaitingMatch,
+            };
             self.is_repeat_due = false;
             is_changed |= (self.session.notifications.as_mut()).is_some_and(|it| it.take_urgency());
         }
@@ -450,8 +464,10 @@ impl Sensor {
         self.session.apply_outcome(now, outcome, session, outbox);
         self.send_deferred(now, outbox);
         self.is_repeat_due &= !is_repeating;
-        if self.notification_state == NotificationState::AwaitingAcknowledgement
-            && self.session.outstanding.is_empty()
+        if matches!(
+            self.notification_state,
+            NotificationState::AwaitingAcknowledgement | NotificationState::AwaitingMatch
+        ) && self.session.outstanding.is_empty()
         {
             self.notification_state = NotificationState::Idle;
             self.repeat_notified_report(now, outbox);

@@ -2,7 +2,9 @@
 
 use vumara_authority::{Command, CommandReply, Encoding, Request, SegmentId, TrainReply};
 use vumara_protocol::frame::AnswerFrame;
-use vumara_protocol::{Answer, DeviceKeys, InputKind, Outcome, REQUEST_TRAILER_FLAG, ReplicaId};
+use vumara_protocol::{
+    Answer, DeviceKeys, InputKind, Outcome, REQUEST_TRAILER_FLAG, ReplicaId, ReplicaMask,
+};
 
 use crate::command_date::CommandDate;
 use crate::permission::Permission;
@@ -37,7 +39,12 @@ pub(crate) struct SignedDevice {
     repeatable_payload: Option<Vec<u8>>,
     /// The last ticket that was repeated.
     repeated_ticket: Ticket,
+    /// Every request since that repetition equals it, so none gives up a block that its reply lists.
+    is_repetition_current: bool,
     repetition_limit: RateLimit,
+    /// The replicas whose connection or session is newer than the last request. Their notifications
+    /// of it may be lost, and they may send no later ones.
+    reconnected: ReplicaMask,
 }
 
 impl SignedDevice {
@@ -58,7 +65,9 @@ impl SignedDevice {
             is_registration: false,
             repeatable_payload: None,
             repeated_ticket: Ticket::default(),
+            is_repetition_current: false,
             repetition_limit: RateLimit::default(),
+            reconnected: ReplicaMask::default(),
         }
     }
 
@@ -94,6 +103,7 @@ impl SignedDevice {
         outbox: &mut Outbox,
     ) -> Ticket {
         self.permission.restrict_to_request(request);
+        self.is_repetition_current &= self.repeatable_payload.as_ref() == Some(&payload);
         self.is_registration = matches!(request, Request::Register { .. });
         self.repeatable_payload = match request {
             Request::Register { path } => {
@@ -117,7 +127,10 @@ impl SignedDevice {
         else {
             return;
         };
-        if !self.session.is_repetition_due() || now >= self.permission.get_request_deadline() {
+        if outbox.connections.omits_notifications
+            || !self.session.is_repetition_due(self.reconnected)
+            || now >= self.permission.get_request_deadline()
+        {
             return;
         }
         if !(self.repetition_limit).try_spend(now, REPETITION_INTERVAL_US, REPETITION_BURST_US) {
@@ -125,7 +138,10 @@ impl SignedDevice {
             outbox.delayed_repetitions.insert((due_us, train));
             return;
         }
-        self.repeated_ticket = self.last_ticket;
+        (self.repeated_ticket, self.reconnected) = (self.last_ticket, ReplicaMask::default());
+        // A network client's planner adopts no superseded reply.
+        self.is_repetition_current = !self.is_in_network;
+        self.permission.record_repetition();
         let intent = Intent {
             kind: InputKind::Request,
             value: REQUEST_TRAILER_FLAG,
@@ -134,6 +150,17 @@ impl SignedDevice {
             ticket: self.last_ticket,
         };
         self.session.send_intent(now, intent, outbox);
+    }
+
+    /// Records that `replica` has a new connection.
+    pub(crate) fn handle_connection(
+        &mut self,
+        now: Micros,
+        replica: ReplicaId,
+        outbox: &mut Outbox,
+    ) {
+        self.reconnected.insert(replica);
+        self.repeat_notified_request(now, outbox);
     }
 
     /// Counts `vote`. Beyond its replica's limit, it counts as a notification.
@@ -174,8 +201,8 @@ impl SignedDevice {
         }
     }
 
-    /// Prepares a new session, in which the `unanswered` input is sent again. A repetition is not,
-    /// since the new input would renew a permission that the application has not asked for.
+    /// Prepares a new session, in which the `unanswered` input is sent again. A repetition must
+    /// renew no permission, so it follows as another repetition.
     fn defer_unanswered_input(&mut self, unanswered: Option<(Ticket, Vec<u8>)>) {
         if let Some((ticket, payload)) = unanswered
             && ![Ticket::OPEN, self.repeated_ticket].contains(&ticket)
@@ -183,9 +210,7 @@ impl SignedDevice {
             self.is_resent |= ticket == self.last_ticket;
             self.deferred_payload.get_or_insert(payload);
         }
-        if self.deferred_payload.is_none() {
-            self.repeatable_payload = None;
-        }
+        self.reconnected = ReplicaMask::ALL;
     }
 
     /// Sends the command in `payload`, which the application passed at `called_us`.
@@ -289,6 +314,7 @@ impl SignedDevice {
                 true => self.permission.record_area_request(),
                 false => self.permission.record_request(now, lifetime_us),
             }
+            self.reconnected = ReplicaMask::default();
             self.session.send_intent(now, intent, outbox);
         }
     }
@@ -371,7 +397,11 @@ impl SignedDevice {
                 && !is_superseded
                 && settled.ticket != self.repeated_ticket
                 && !matches!(reply.outcome, vumara_authority::Outcome::Accepted(_));
+            let is_current = self.is_repetition_current && settled.ticket == self.repeated_ticket;
             match outcome {
+                Outcome::Executed if is_superseded && is_current => {
+                    self.permission.adopt_superseded_repetition(reply)
+                }
                 Outcome::Executed if is_superseded => self.permission.restrict_to_reply(&reply),
                 _ if is_superseded => {}
                 Outcome::Executed => self.permission.adopt_reply(reply),

@@ -5,7 +5,8 @@ use std::ops::{Deref, DerefMut};
 use vumara_protocol::frame::AnswerFrame;
 use vumara_protocol::prefetch::prefetch_value;
 use vumara_protocol::{
-    Answer, AnswerCertificate, AnswerProof, DeviceKeys, Digest, MAX_MERKLE_PATH_LENGTH, ReplicaId,
+    Answer, AnswerCertificate, AnswerProof, DeviceKeys, Digest, MATCH_QUORUM,
+    MAX_MERKLE_PATH_LENGTH, ReplicaId, ReplicaMask,
 };
 
 use crate::monitor::AnsweredBatch;
@@ -92,10 +93,16 @@ impl SignedSession {
     }
 
     /// Returns whether a notification has outdated the last answer, and another input can be sent
-    /// without superseding one.
-    pub(crate) fn is_repetition_due(&self) -> bool {
+    /// without superseding one. Each of `reconnected` counts as if it had notified the device.
+    pub(crate) fn is_repetition_due(&self, reconnected: ReplicaMask) -> bool {
+        let height = self.get_certified_height().max(1);
+        let count_votes = || {
+            let voters = self.notifications.as_ref().map(|it| it.find_voters(height));
+            ReplicaMask(voters.unwrap_or_default().0 | reconnected.0).len()
+        };
         self.outstanding.is_empty()
-            && self.get_notified_height() >= self.get_certified_height().max(1)
+            && (self.get_notified_height() >= height
+                || (!reconnected.is_empty() && count_votes() >= MATCH_QUORUM))
             && self.has_free_sequence()
     }
 

@@ -339,21 +339,85 @@ fn refused_request_is_repeated_unchanged_while_the_train_is_permitted() {
 }
 
 #[test]
-fn unanswered_repetition_is_not_sent_again_in_a_new_session() {
+fn new_session_gets_a_repetition_that_renews_no_permission() {
+    for is_repetition_unanswered in [false, true] {
+        let (mut mock, train) = start_train();
+        let deadline_us = mock.client.get_permission_deadline(train);
+        mock.run_for(100 * MS);
+        if is_repetition_unanswered {
+            assert_eq!(notify(&mut mock, &CORRECT, TRAIN, 30).len(), 1);
+        }
+        let keys = derive_keys(TRAIN.0, 1);
+        (mock
+            .client
+            .replace_keys(mock.now, DeviceHandle::Train(train), keys))
+        .unwrap();
+        mock.state_session(0);
+        mock.answer_last_input(&TrainReply {
+            outcome: Outcome::Described,
+            ..create_grant(&[0])
+        });
+        let repetition = take_inputs(&mut mock).pop().unwrap();
+        assert_eq!(repetition.header.generation, 1);
+        answer_request(&mut mock, &repetition, &create_grant(&[0, 2]), 40);
+        assert_eq!(count_permitted(&mock, train), 2);
+        assert_eq!(mock.client.get_permission_deadline(train), deadline_us);
+        assert_eq!(take_inputs(&mut mock), []);
+    }
+}
+
+/// Resets the connections to `indexes`, and returns the inputs that the new ones cause.
+fn reconnect_replicas(mock: &mut MockCluster, indexes: &[usize]) -> Vec<Input> {
+    take_inputs(mock);
+    for &index in indexes {
+        let error = ConnectionError::Io(ErrorKind::ConnectionReset);
+        (mock.client).handle_disconnect(mock.now, mock.connections[&(GroupId(0), index)], error);
+        mock.run_for(400 * MS);
+    }
+    take_inputs(mock)
+}
+
+#[test]
+fn new_connection_counts_as_a_notification_of_its_replica() {
+    let (mut mock, _) = start_train();
+    assert_eq!(reconnect_replicas(&mut mock, &[0, 1, 0, 1]), []);
+    let repetition = reconnect_replicas(&mut mock, &[2]).remove(0);
+    answer_request(&mut mock, &repetition, &create_grant(&[0]), 30);
+    assert_eq!(reconnect_replicas(&mut mock, &[0, 1]), []);
+    assert_eq!(notify(&mut mock, &[4], TRAIN, 29), []);
+    assert_eq!(notify(&mut mock, &[4], TRAIN, 30).len(), 1);
+}
+
+#[test]
+fn notified_height_outlasts_the_votes_that_have_reached_it() {
     let (mut mock, train) = start_train();
-    assert_eq!(notify(&mut mock, &CORRECT, TRAIN, 30).len(), 1);
-    let keys = derive_keys(TRAIN.0, 1);
-    (mock
-        .client
-        .replace_keys(mock.now, DeviceHandle::Train(train), keys))
-    .unwrap();
-    mock.state_session(0);
-    mock.answer_last_input(&TrainReply {
-        outcome: Outcome::Described,
-        ..create_grant(&[0])
-    });
-    assert_eq!(take_inputs(&mut mock), []);
-    assert_eq!(notify(&mut mock, &CORRECT, TRAIN, 40), []);
+    let request = create_move(&[0, 2]);
+    mock.client.send_request(mock.now, train, &request).unwrap();
+    let input = mock.get_last_input();
+    assert_eq!(notify(&mut mock, &[0, 1, 2], TRAIN, 30), []);
+    let error = ConnectionError::Io(ErrorKind::ConnectionReset);
+    (mock.client).handle_disconnect(mock.now, mock.connections[&(GroupId(0), 0)], error);
+    answer_request(&mut mock, &input, &create_grant(&[0]), 29);
+    assert_eq!(take_inputs(&mut mock).len(), 1);
+}
+
+#[test]
+fn reply_to_a_repetition_is_adopted_if_only_equal_requests_have_superseded_it() {
+    for (paths, expected_count) in [([&[0, 2][..], &[0, 2]], 2), ([&[0], &[0, 2]], 1)] {
+        let (mut mock, train) = start_train();
+        let deadline_us = mock.client.get_permission_deadline(train);
+        let repetition = notify(&mut mock, &CORRECT, TRAIN, 30).remove(0);
+        for path in paths {
+            mock.run_for(10 * MS);
+            (mock
+                .client
+                .send_request(mock.now, train, &create_move(path)))
+            .unwrap();
+        }
+        answer_request(&mut mock, &repetition, &create_grant(&[0, 2]), 31);
+        assert_eq!(count_permitted(&mock, train), expected_count);
+        assert_eq!(mock.client.get_permission_deadline(train), deadline_us);
+    }
 }
 
 #[test]
@@ -401,6 +465,22 @@ fn repetition_of_a_sensor_is_not_superseded_by_the_next_one() {
     assert_eq!(notify(&mut mock, &CORRECT, SENSOR, 40), []);
     acknowledge_report(&mut mock, &repetition[0], 41);
     assert_eq!(take_inputs(&mut mock)[0].header.reference_height, 41);
+}
+
+#[test]
+fn low_height_from_liars_is_corrected_once_without_waiting_for_its_acknowledgement() {
+    let (mut mock, _) = start_sensor(SensorState::Clear);
+    assert_eq!(notify(&mut mock, &[2], SENSOR, 30), []);
+    assert_eq!(notify(&mut mock, &LIARS, SENSOR, 25).len(), 1);
+    assert_eq!(notify(&mut mock, &LIARS, SENSOR, 29), []);
+    let repetitions = notify(&mut mock, &[3, 4], SENSOR, 30);
+    assert!(
+        repetitions
+            .iter()
+            .map(|it| it.header.reference_height)
+            .eq([30])
+    );
+    assert_eq!(notify(&mut mock, &CORRECT, SENSOR, 40), []);
 }
 
 #[test]

@@ -299,6 +299,10 @@ impl Run<'_> {
         let request = self.generator.generate_request(&self.model, train);
         let before = self.model.clone();
         let old_record = before.get_train(train);
+        let is_grantable = self.compare(&("ticket", train), |authority| {
+            authority.is_ticket_grantable(train)
+        })?;
+        (self.coverage).count_if(is_grantable, "25: ticket grantable");
         // A replica prefetches before any validation, so no request may cause a panic here.
         for level in 0..vumara_authority::PREFETCH_LEVEL_COUNT {
             self.monitor.prefetch_request(level, train, &request);

@@ -170,6 +170,19 @@ impl SafetyMonitor {
         (self.trains.get(train.0 as usize)).is_some_and(|record| !record.permit.is_empty())
     }
 
+    /// Returns the first batch time at which the `Clear` of `block` is too old, if it has one.
+    #[inline]
+    pub fn find_clear_expiry(&self, block: BlockId) -> Option<u64> {
+        let block = &self.blocks[block.index()];
+        (block.state == Some(SensorState::Clear)).then(|| self.compute_expiry_ms(block.date_ms))
+    }
+
+    /// Returns the first batch time at which a report of `date_ms` is too old.
+    #[inline]
+    pub fn compute_expiry_ms(&self, date_ms: u64) -> u64 {
+        date_ms.saturating_add(self.configuration.parameters.report_max_age_ms + 1)
+    }
+
     /// Advances the batch time.
     pub fn begin_batch(&mut self, batch_time_ms: u64) {
         let parameters = &self.configuration.parameters;

@@ -146,7 +146,7 @@ impl SafetyMonitor {
     }
 
     /// Whether reports and clamps allow `segment`, in a controlled block, to count as proven.
-    pub fn may_be_proven(&self, segment: SegmentId, judged_at_ms: u64) -> bool {
+    pub(super) fn may_be_proven(&self, segment: SegmentId, judged_at_ms: u64) -> bool {
         let layout = &self.configuration.layout;
         let block = layout.segment_block(segment);
         let Some(entry) = self.switch_blocks.get_entry(block) else {
@@ -164,6 +164,18 @@ impl SafetyMonitor {
         };
         (observation.is_some() || entry.clamps.len() == layout.block_switches(block).len())
             && layout.segment_switch_positions(segment).iter().all(is_set)
+    }
+
+    /// Returns the first batch time at which the observation of `block` is too old, if it has one.
+    pub fn find_observation_expiry(&self, block: BlockId) -> Option<u64> {
+        let observation = self.switch_blocks.get_entry(block)?.observation.as_ref()?;
+        Some(self.compute_expiry_ms(observation.date_ms))
+    }
+
+    /// Returns the number of clamped switches in `block`.
+    #[inline]
+    pub fn count_clamps(&self, block: BlockId) -> usize {
+        (self.switch_blocks.get_entry(block)).map_or(0, |entry| entry.clamps.len())
     }
 
     /// Whether `segment` needs a clamped switch.

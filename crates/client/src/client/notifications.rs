@@ -51,6 +51,16 @@ impl Client {
         Ok(())
     }
 
+    /// Counts `connection` as a notification of each train of its group.
+    pub(super) fn record_new_connection(&mut self, now: Micros, connection: ConnectionId) {
+        for &device in &self.group_members[connection.group.0 as usize] {
+            if let DeviceHandle::Train(train) = device {
+                let train = &mut self.trains[train.0 as usize];
+                train.handle_connection(now, connection.replica, &mut self.outbox);
+            }
+        }
+    }
+
     pub(super) fn handle_notification(
         &mut self,
         now: Micros,
@@ -68,24 +78,21 @@ impl Client {
         for id in frame.iter_devices() {
             let device = self.find_member(connection, id)?;
             let tally = with_session!(self, device, notifications.get_or_insert_default());
-            let Some(height) = tally.add_vote(connection.replica, frame.height, frame.is_urgent)
-            else {
-                continue;
-            };
+            let raised_height = tally.add_vote(connection.replica, frame.height, frame.is_urgent);
             let outbox = &mut self.outbox;
-            match device {
-                DeviceHandle::Sensor(sensor) => {
-                    outbox.heights.record_notification(now, height);
+            match (device, raised_height) {
+                (DeviceHandle::Sensor(sensor), _) => {
+                    raised_height.inspect(|&it| outbox.heights.record_notification(now, it));
                     self.sensors[sensor.0 as usize].repeat_notified_report(now, outbox);
                 }
-                DeviceHandle::Train(train) => {
+                (DeviceHandle::Train(train), _) => {
                     self.trains[train.0 as usize].repeat_notified_request(now, outbox)
                 }
-                DeviceHandle::Controller(controller) => {
+                (DeviceHandle::Controller(controller), Some(height)) => {
                     outbox.heights.record_notification(now, height);
                     self.controllers[controller.0 as usize].repeat_notified_report(now, outbox);
                 }
-                DeviceHandle::Dispatcher(_) => {}
+                _ => {}
             }
         }
         Ok(())

@@ -333,6 +333,7 @@ impl Client {
         connections.complete_handshake(now, connection, challenge);
         self.request_statement(connection);
         self.resend_on_connection(now, connection, &Priority::ALL);
+        self.record_new_connection(now, connection);
         Ok(true)
     }
 }

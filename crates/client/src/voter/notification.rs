@@ -18,6 +18,8 @@ pub(crate) struct OccupationVote {
 #[derive(Default)]
 pub(crate) struct NotificationTally {
     heights: [u64; REPLICA_COUNT],
+    /// The highest that 3 replicas have notified. Like a certificate, it outlasts their votes.
+    reached_height: u64,
     /// The replicas that have sent an urgent notification since [`Self::take_urgency`].
     urgent: ReplicaMask,
     /// Those that have arrived since the train's newest request was sent.
@@ -36,18 +38,36 @@ impl NotificationTally {
         if is_urgent {
             self.urgent.insert(replica);
         }
-        let previous_height = self.get_height();
         let entry = &mut self.heights[replica.index()];
         *entry = height.max(*entry);
-        Some(self.get_height()).filter(|&height| height > previous_height)
-    }
-
-    /// Returns the third highest height. A correct replica has executed it.
-    #[inline]
-    pub(crate) fn get_height(&self) -> u64 {
         let mut heights = self.heights;
         heights.sort_unstable();
-        heights[REPLICA_COUNT - MATCH_QUORUM]
+        let third_height = heights[REPLICA_COUNT - MATCH_QUORUM];
+        (third_height > self.reached_height).then(|| {
+            self.reached_height = third_height;
+            third_height
+        })
+    }
+
+    /// Returns the highest height that 3 replicas have notified. A correct one has executed it.
+    #[inline]
+    pub(crate) fn get_height(&self) -> u64 {
+        self.reached_height
+    }
+
+    /// Returns whether 3 replicas have notified exactly [`Self::get_height`]. Otherwise a faulty one may
+    /// have chosen it, below the height of the correct ones.
+    pub(crate) fn is_height_matched(&self) -> bool {
+        self.heights
+            .iter()
+            .filter(|&&it| it == self.reached_height)
+            .count()
+            >= MATCH_QUORUM
+    }
+
+    /// Returns the replicas that have notified `height` or a higher one.
+    pub(crate) fn find_voters(&self, height: u64) -> ReplicaMask {
+        ReplicaMask::from_iter(ReplicaId::all().filter(|it| self.heights[it.index()] >= height))
     }
 
     /// Returns whether any notification since the last call was urgent. A faulty replica can raise

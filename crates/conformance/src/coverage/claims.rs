@@ -23,6 +23,7 @@ pub(super) const SITUATIONS: &[&str] = &[
     "25: block queued for an overtaken train",
     "25: due ticket passed by a dependency",
     "25: ticket expired",
+    "25: ticket grantable",
     "25: claim expired",
     "25: second position in a queue",
     "26: recall",

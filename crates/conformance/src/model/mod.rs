@@ -124,6 +124,16 @@ impl Authority for Model {
         self.continue_session(train)
     }
 
+    fn is_ticket_grantable(&self, train: TrainId) -> bool {
+        self.find_ticket(train).is_some_and(|ticket| {
+            ticket.entries.iter().all(|entry| {
+                let block = self.get_block(entry.segment);
+                self.find_obstacle(train, entry.segment, 0).is_none()
+                    && self.list_claimants(train, block, ticket.number).is_empty()
+            })
+        })
+    }
+
     fn continue_session(&self, train: TrainId) -> TrainReply {
         let mut reply = self.build_reply(train, 0, Outcome::Described);
         for held in &mut reply.authority {

@@ -111,6 +111,7 @@ impl Executor {
             result: root_prefix.map(u64::from_le_bytes),
         });
         self.failed_opens.record_batch(&executed);
+        self.has_missed_notifications |= !self.is_reply_enabled;
         if self.is_reply_enabled {
             self.responder.record_batch(&executed);
             let outboxes = &mut self.output.outboxes;

@@ -83,6 +83,8 @@ pub struct Executor {
     /// See [`Self::finish_batch_without_answers`].
     unanswered_batch: Option<ExecutedBatch>,
     is_reply_enabled: bool,
+    /// Whether batches were skipped, or executed without answers, since trains were last notified.
+    has_missed_notifications: bool,
     routes: Routes,
     failed_opens: FailedOpens,
     replies: Replies,
@@ -127,6 +129,7 @@ impl Executor {
             unchecked_devices: BTreeSet::new(),
             unanswered_batch: None,
             is_reply_enabled: false,
+            has_missed_notifications: false,
             chain: Chain::new(identity.cluster.clone()),
             controller_count: 0,
             retirement_tick: None,
@@ -228,6 +231,9 @@ impl Executor {
         self.poll_relay(now);
         self.replies.sign_resends(now, &mut self.output.outboxes);
         if let Some(state) = &mut self.state {
+            if self.is_reply_enabled && std::mem::take(&mut self.has_missed_notifications) {
+                state.call_watcher(|watcher| watcher.outdate_all_trains());
+            }
             self.notifier.select_notifications(now, state);
         }
         let outboxes = self.is_replying().then_some(&mut self.output.outboxes[..]);
@@ -263,7 +269,8 @@ impl Executor {
     }
 
     fn restore_state(&mut self, image: &SnapshotImage) {
-        self.state = None;
+        let height = self.state.take().map_or(0, |it| it.last_batch().height);
+        self.has_missed_notifications |= height != image.checkpoint.batch.height;
         self.replies.discard_resends();
         self.failed_opens = FailedOpens::default();
         let (table, batch) = (self.table.clone(), image.checkpoint.batch);

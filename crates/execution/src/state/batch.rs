@@ -233,6 +233,7 @@ impl<'a> BatchRun<'a> {
             self.execute_command(input_index, input, DispatcherId(dispatcher))?;
         }
         let (admission, recorder) = (&mut self.admission, &mut self.recorder);
+        let request_count = requests.len();
         execute_requests(
             requests,
             admission,
@@ -241,7 +242,9 @@ impl<'a> BatchRun<'a> {
             self.request_buffers,
         )?;
         self.apply_reports(&later_reports);
-        (self.recorder).call_watcher(|watcher, context| watcher.refresh_stale_sensors(context));
+        (self.recorder).call_watcher(|watcher, context| {
+            watcher.finish_batch(context, self.authority, request_count)
+        });
         Ok(())
     }
 
@@ -368,10 +371,12 @@ impl<'a> BatchRun<'a> {
             timestamp_ms: timestamps.date_report(payload.observation_height),
             detection_timestamp_ms: timestamps.date_request(input.header.reference_height),
         };
+        (self.recorder).call_watcher(|watcher, context| watcher.record_clamps(context, block));
         let reply = self.authority.apply_switch_report(&header, report);
         (self.recorder).call_monitor(|it| it.check_switch_report(&header, report, &reply))?;
         self.recorder.call_watcher(|watcher, context| {
-            watcher.handle_switch_report(context, input, block, payload.observation_height, &reply)
+            let height = payload.observation_height;
+            watcher.handle_switch_report(context, self.authority, input, block, height, &reply)
         });
         self.recorder.encode_reply(&reply)?;
         self.recorder.record_answer(input, digest, verdict);

@@ -85,7 +85,22 @@ impl WatcherIndex {
         self.others.range(range).map(|&(_, train)| train)
     }
 
-    /// Calls `visit` for the watchers of `subjects`, which are one block, all blocks or no block.
+    /// Iterates once over the watchers of `subject`, which is no block, from `first_train` on.
+    pub(super) fn iter_watchers_from(
+        &self,
+        subject: Subject,
+        first_train: TrainId,
+    ) -> impl Iterator<Item = TrainId> {
+        let later = self
+            .others
+            .range((subject, first_train)..=(subject, TrainId(u32::MAX)));
+        let earlier = self
+            .others
+            .range((subject, TrainId(0))..(subject, first_train));
+        later.chain(earlier).map(|&(_, train)| train)
+    }
+
+    /// Calls `visit` for the watchers of `subjects`, which are one block or no block.
     #[inline]
     pub(super) fn visit_watchers(
         &self,
@@ -97,11 +112,6 @@ impl WatcherIndex {
                 let entry = self.first_watchers.get(block.index()).copied().unwrap_or(0);
                 decode_watcher(entry).into_iter().for_each(&mut visit);
                 entry & OTHERS_FLAG != 0
-            }
-            (Subject::Block(_), _) => {
-                let entries = self.first_watchers.iter().copied();
-                entries.filter_map(decode_watcher).for_each(&mut visit);
-                true
             }
             (Subject::Claimant(train), Subject::Claimant(last_train)) if train == last_train => {
                 self.claimant_flags.get(train.0 as usize) != Some(&false)

@@ -5,6 +5,7 @@
 //! right after each call of the rules, while the reply is in the cache.
 
 mod commands;
+mod expiries;
 mod guard;
 mod index;
 mod requests;
@@ -15,11 +16,12 @@ pub(crate) use guard::WatcherGuard;
 pub(crate) use requests::ExecutedRequest;
 
 use crate::state::table::DeviceTable;
+use expiries::Expiries;
 use foldhash::HashMap;
 use switches::SwitchWatches;
 use vumara_authority::{
-    BlockId, Configuration, Detection, Encoding, Layout, Report, RestrictionId, SafetyMonitor,
-    SegmentId, SensorState, Ticket, TrainId, TrainReply, iter_with_later_block,
+    Authority, BlockId, Configuration, Detection, Encoding, Layout, Report, RestrictionId,
+    SafetyMonitor, SegmentId, SensorState, Ticket, TrainId, TrainReply, iter_with_later_block,
 };
 use vumara_protocol::{
     DeviceClass, DeviceId, DeviceRoster, InputKind, InputRef, REPORT_STATE_MASK,
@@ -28,6 +30,11 @@ use watches::{Subject, Watches};
 
 /// The triggered reports whose state is loaded together.
 const TRIGGERED_CHUNK_LENGTH: usize = 64;
+
+/// A batch tests this many trains that wait behind a claim, and one more per [`REQUESTS_PER_CLAIM_TEST`].
+/// Each test costs about as much as that train's request.
+const MIN_CLAIM_TEST_COUNT: usize = 4;
+const REQUESTS_PER_CLAIM_TEST: usize = 8;
 
 /// Why a device is notified.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,6 +82,9 @@ impl Context<'_> {
 pub(crate) struct Watcher {
     pub(crate) watches: Watches,
     switches: SwitchWatches,
+    expiries: Expiries,
+    /// See [`Self::test_claims`].
+    next_tested_train: u32,
     /// The blocks in which replies show each restriction that was imposed since the last restore or
     /// change. The map's iteration order reaches no result.
     restricted_blocks: HashMap<RestrictionId, Box<[BlockId]>>,
@@ -89,7 +99,7 @@ pub(crate) struct Watcher {
 
 impl Watcher {
     /// Builds the watches from `tickets` and the trains' last answers. It notifies nobody: the
-    /// replicas that executed the earlier batches have done so.
+    /// executor knows whether it has skipped batches.
     pub(crate) fn restore<'a>(
         context: &Context<'_>,
         configuration: &Configuration,
@@ -149,22 +159,21 @@ impl Watcher {
             if self.watches.is_triggered(report.block, state) {
                 triggered.push((report.block, state));
             }
+            if state == SensorState::Clear && self.watches.is_held(report.block) {
+                let expiry_ms = context.monitor.compute_expiry_ms(report.timestamp_ms);
+                self.expiries.add_expiry(report.block, expiry_ms);
+            }
         }
         (triggered.chunks(TRIGGERED_CHUNK_LENGTH))
             .for_each(|it| self.watches.handle_reports(context, it));
     }
 
-    /// Handles the change to `configuration`. It retires no held block, so it can alter only an obstacle,
-    /// unless it starts the control of switches.
+    /// Handles the change to `configuration`. Its line speeds, switches, successions and parameters
+    /// can alter any reply.
     pub(crate) fn handle_change(&mut self, configuration: &Configuration) {
         self.watches.grow_to(configuration);
-        let had_control = self.switches.has_control();
         self.switches.grow_to(configuration);
-        if self.switches.has_control() != had_control {
-            self.outdate_all_trains();
-        }
-        let subjects = Subject::Block(BlockId(0))..=Subject::Block(BlockId(u32::MAX));
-        self.watches.outdate_watchers(subjects, Priority::Command);
+        self.outdate_all_trains();
         // Restrictions inherit blocks.
         self.restricted_blocks.clear();
     }
@@ -194,8 +203,38 @@ impl Watcher {
         }
     }
 
-    /// Ends a batch. The sessions of all its sensors are read together, so that the cache misses overlap.
-    pub(crate) fn refresh_stale_sensors(&mut self, context: &Context<'_>) {
+    /// Ends a batch that had `request_count` requests.
+    pub(crate) fn finish_batch(
+        &mut self,
+        context: &Context<'_>,
+        authority: &dyn Authority,
+        request_count: usize,
+    ) {
+        self.refresh_stale_sensors(context);
+        self.handle_expiries(context, authority);
+        self.test_claims(
+            authority,
+            MIN_CLAIM_TEST_COUNT + request_count / REQUESTS_PER_CLAIM_TEST,
+        );
+    }
+
+    /// Asks the rules about the next `max_count` trains that wait behind a claim. A claim can end by
+    /// a timeout, or by the ticket of any train, which no reply names.
+    fn test_claims(&mut self, authority: &dyn Authority, max_count: usize) {
+        let first_train = TrainId(self.next_tested_train);
+        for train in self
+            .watches
+            .list_watchers_from(Subject::Command, first_train, max_count)
+        {
+            self.next_tested_train = train.0 + 1;
+            if self.watches.is_current(train) && authority.is_ticket_grantable(train) {
+                self.watches.outdate_train(train, Priority::Urgent);
+            }
+        }
+    }
+
+    /// The sessions of all sensors of a batch are read together, so that the cache misses overlap.
+    fn refresh_stale_sensors(&mut self, context: &Context<'_>) {
         let sensors = self.unchecked_sensors.iter();
         for &(block, min_height) in (context.table).iter_prefetched(sensors, |it| DeviceId(it.0.0))
         {

@@ -175,12 +175,18 @@ impl Watcher {
         reply: &TrainReply,
     ) -> bool {
         let mut has_block_restriction = false;
-        for held in &reply.authority {
+        for (index, held) in reply.authority.iter().enumerate() {
             // The stored answer of a removed train lists blocks that it no longer holds.
             if let Some(block) = context.find_block(held.segment)
                 && context.monitor.find_holder(block) == Some(train)
             {
-                self.watches.watch_held_block(block, held.detection);
+                let states = match held.detection {
+                    // It stays permitted, unless its sensor fails.
+                    Detection::Unknown if reply.is_unconfirmed(index) => StateSet::ALL,
+                    detection => StateSet::exclude_detection(detection),
+                };
+                self.watches.watch_held_block(block, states);
+                (self.expiries).add_block(context, block, self.switches.has_control());
                 if !held.is_stopped {
                     self.switches.record_proof(context, block);
                 }

@@ -4,8 +4,8 @@ use super::watches::Subject;
 use super::{Context, Priority, Watcher};
 use foldhash::HashSet;
 use vumara_authority::{
-    BlockId, Configuration, Controllers, Detection, HeldBlock, Report, SensorState, SwitchReply,
-    TrainId,
+    Authority, BlockId, Configuration, Controllers, Detection, HeldBlock, Report, SensorState,
+    SwitchReply, TrainId,
 };
 use vumara_protocol::{DeviceClass, InputRef};
 
@@ -35,6 +35,8 @@ pub(super) struct SwitchWatches {
     /// The blocks whose controller's newest answer is `Deferred`, until their next `Clear`.
     deferred_blocks: HashSet<BlockId>,
     outdated_blocks: Vec<(BlockId, Priority)>,
+    /// See [`Watcher::record_clamps`].
+    previous_clamp_count: usize,
 }
 
 impl SwitchWatches {
@@ -118,8 +120,10 @@ impl Watcher {
                 continue;
             };
             is_repeatable = false;
-            if held.is_stopped && is_granted {
+            if held.is_stopped {
                 watch.proof = Proof::Missing;
+            }
+            if held.is_stopped && is_granted {
                 (self.switches.outdated_blocks).push((block, Priority::Urgent));
             } else if watch.observation_height < input.header.reference_height {
                 watch.proof = Proof::Stale;
@@ -131,10 +135,17 @@ impl Watcher {
         is_repeatable
     }
 
+    /// Records the clamps of `block` before a report of its controller, which can delete them.
+    #[inline]
+    pub(crate) fn record_clamps(&mut self, context: &Context<'_>, block: BlockId) {
+        self.switches.previous_clamp_count = context.monitor.count_clamps(block);
+    }
+
     /// Handles the `input` of the controller of `block`, whose `reply` has passed the monitor.
     pub(crate) fn handle_switch_report(
         &mut self,
         context: &Context<'_>,
+        authority: &dyn Authority,
         input: InputRef<'_>,
         block: BlockId,
         observation_height: u64,
@@ -149,18 +160,12 @@ impl Watcher {
             return;
         };
         watch.observation_height = observation_height;
-        if let Some(holder) = context.monitor.find_holder(block) {
-            let is_proven = *reply == SwitchReply::Idle && is_set_for(context, holder, block);
-            let proof = match is_proven {
-                true => Proof::Present,
-                false => Proof::Missing,
-            };
-            match std::mem::replace(&mut watch.proof, proof) {
-                previous if previous == proof => {}
-                Proof::Stale if is_proven && self.watches.has_backlog => {}
-                Proof::Stale if is_proven => self.watches.outdate_train(holder, Priority::Refresh),
-                _ => self.watches.outdate_train(holder, Priority::Urgent),
-            }
+        if context.monitor.find_holder(block).is_some() {
+            self.update_proof(context, authority, block);
+            self.expiries.add_block(context, block, true);
+        }
+        if context.monitor.count_clamps(block) != self.switches.previous_clamp_count {
+            self.outdate_switch_users(context, block, Priority::Urgent);
         }
         if *reply == SwitchReply::Deferred {
             self.switches.deferred_blocks.insert(block);
@@ -173,16 +178,51 @@ impl Watcher {
     /// Handles a `MoveSwitch` or `ClampSwitch` that has taken effect.
     pub(super) fn handle_switch_command(&mut self, context: &Context<'_>, block: BlockId) {
         (self.switches.outdated_blocks).push((block, Priority::Command));
+        self.outdate_switch_users(context, block, Priority::Command);
+    }
+
+    /// Outdates the holder of `block`, and the trains that wait for it.
+    fn outdate_switch_users(&mut self, context: &Context<'_>, block: BlockId, priority: Priority) {
         if let Some(holder) = context.monitor.find_holder(block) {
-            self.watches.outdate_train(holder, Priority::Command);
+            self.watches.outdate_train(holder, priority);
         }
-        (self.watches).outdate_subject(Subject::Block(block), Priority::Command);
+        (self.watches).outdate_subject(Subject::Block(block), priority);
+    }
+
+    /// Outdates the holder of `block`, if a report or its expiry has changed the proof.
+    pub(super) fn update_proof(
+        &mut self,
+        context: &Context<'_>,
+        authority: &dyn Authority,
+        block: BlockId,
+    ) {
+        let (Some(Some(watch)), Some(holder)) = (
+            self.switches.blocks.get_mut(block.index()),
+            context.monitor.find_holder(block),
+        ) else {
+            return;
+        };
+        let proof = find_proof(context, authority, holder, block);
+        match (std::mem::replace(&mut watch.proof, proof), proof) {
+            (previous, _) if previous == proof => {}
+            (Proof::Stale, Proof::Present) if self.watches.has_backlog => {}
+            (Proof::Stale, Proof::Present) => self.watches.outdate_train(holder, Priority::Refresh),
+            _ => self.watches.outdate_train(holder, Priority::Urgent),
+        }
     }
 }
 
-/// Returns whether the observation and the clamps of `block` fit the segment that `holder` has in it.
-fn is_set_for(context: &Context<'_>, holder: TrainId, block: BlockId) -> bool {
-    (context.monitor.get_path(holder).iter())
-        .find(|&&segment| context.layout.segment_block(segment) == block)
-        .is_some_and(|&segment| context.monitor.may_be_proven(segment, context.time_ms))
+/// Asks the rules whether `holder` is stopped in `block` at the batch time.
+fn find_proof(
+    context: &Context<'_>,
+    authority: &dyn Authority,
+    holder: TrainId,
+    block: BlockId,
+) -> Proof {
+    let is_unstopped =
+        |held: &HeldBlock| !held.is_stopped && context.find_block(held.segment) == Some(block);
+    match (authority.continue_session(holder).authority.iter()).any(is_unstopped) {
+        true => Proof::Present,
+        false => Proof::Missing,
+    }
 }

@@ -50,7 +50,7 @@ pub(super) enum Subject {
     BlockRestriction,
     /// A change of the blocks that this train waits for, or its deregistration.
     Claimant(TrainId),
-    /// Any command with an effect, since most can end a claim.
+    /// Any command with an effect, since most can end a claim. Each train behind a claim watches it.
     Command,
     /// The first batch with a logical time above this one.
     Expiry(u64),
@@ -191,8 +191,28 @@ impl Watches {
     }
 
     fn handle_report(&mut self, context: &Context<'_>, block: BlockId, state: SensorState) {
+        self.handle_holder_report(context, block, state);
         let triggers = self.triggers[block.index()];
-        let holder_states = StateSet(triggers & StateSet::ALL.0);
+        let watched_states = StateSet(triggers >> StateSet::BIT_COUNT & StateSet::ALL.0);
+        if let Some(priority) = self.rank_report(watched_states, state) {
+            self.outdate_block_watchers(block, priority);
+        }
+    }
+
+    /// Outdates the holder of `block`, if its reply does not show `state`.
+    pub(super) fn handle_holder_report(
+        &mut self,
+        context: &Context<'_>,
+        block: BlockId,
+        state: SensorState,
+    ) {
+        let holder_states = match StateSet(self.triggers[block.index()] & StateSet::ALL.0) {
+            // The block is unconfirmed.
+            StateSet::ALL if state == SensorState::Clear => {
+                StateSet::exclude_detection(Detection::Unknown)
+            }
+            states => states,
+        };
         if let Some(priority) = self.rank_report(holder_states, state)
             && let Some(holder) = context.monitor.find_holder(block)
         {
@@ -203,10 +223,6 @@ impl Watches {
             } else {
                 self.outdate_train(holder, priority);
             }
-        }
-        let watched_states = StateSet(triggers >> StateSet::BIT_COUNT & StateSet::ALL.0);
-        if let Some(priority) = self.rank_report(watched_states, state) {
-            self.outdate_block_watchers(block, priority);
         }
     }
 
@@ -224,7 +240,7 @@ impl Watches {
                     && matches!(watch.status, Status::Current | Status::Occupied) =>
             {
                 (watch.status, watch.fingerprint) = (Status::Occupied, NO_FINGERPRINT);
-                self.watch_held_block(block, Detection::Occupied);
+                self.watch_held_block(block, StateSet::exclude_detection(Detection::Occupied));
                 self.occupations.push(Occupation {
                     train,
                     segment,
@@ -299,6 +315,13 @@ impl Watches {
         }
     }
 
+    pub(super) fn is_current(&self, train: TrainId) -> bool {
+        matches!(
+            self.trains[train.0 as usize].status,
+            Status::Current | Status::Occupied
+        )
+    }
+
     pub(crate) fn is_pending(&self, train: TrainId) -> bool {
         let watch = self.trains.get(train.0 as usize);
         watch.is_some_and(|watch| matches!(watch.status, Status::Pending(_)))
@@ -314,9 +337,28 @@ impl Watches {
     }
 
     #[inline]
-    pub(super) fn watch_held_block(&mut self, block: BlockId, detection: Detection) {
+    pub(super) fn watch_held_block(&mut self, block: BlockId, states: StateSet) {
         let triggers = &mut self.triggers[block.index()];
-        *triggers = *triggers & !StateSet::ALL.0 | StateSet::exclude_detection(detection).0;
+        *triggers = *triggers & !StateSet::ALL.0 | states.0;
+    }
+
+    #[inline]
+    pub(super) fn is_held(&self, block: BlockId) -> bool {
+        self.triggers[block.index()] & StateSet::ALL.0 != 0
+    }
+
+    pub(super) fn iter_held_blocks(&self) -> impl Iterator<Item = BlockId> {
+        ((0..self.triggers.len() as u32).map(BlockId)).filter(|&block| self.is_held(block))
+    }
+
+    /// Returns up to `max_count` watchers of `subject`, from `first_train` on, and then from train 0.
+    pub(super) fn list_watchers_from(
+        &self,
+        subject: Subject,
+        first_train: TrainId,
+        max_count: usize,
+    ) -> Vec<TrainId> {
+        Vec::from_iter((self.watchers.iter_watchers_from(subject, first_train)).take(max_count))
     }
 
     pub(super) fn add_subject(&mut self, subject: Subject) {

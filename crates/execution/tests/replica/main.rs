@@ -7,6 +7,7 @@ mod groups;
 mod inputs;
 mod keys;
 mod notifications;
+mod notified_events;
 mod pipeline;
 mod receipts;
 mod reconfiguration;

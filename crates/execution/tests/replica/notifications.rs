@@ -132,7 +132,7 @@ pub fn connect_subscribed(replica: &mut Replica) -> Connection {
     connection
 }
 
-fn get_reply(state: &StateMachine, train: u32) -> TrainReply {
+pub fn get_reply(state: &StateMachine, train: u32) -> TrainReply {
     let answer = state.get_last_answer(DeviceId(TRAINS[0] + train));
     TrainReply::decode(&answer.unwrap().decision).unwrap()
 }
@@ -371,6 +371,8 @@ fn old_and_added_trains_are_notified_after_a_change() {
         is_stepping: false,
         occupations: Vec::new(),
     };
+    assert_eq!(gateway.read_notifications(connection), [(TRAINS[0], true)]);
+    gateway.execute_inputs([request]);
     let added_train = ROSTER.device_count() + 1;
     gateway
         .replica
@@ -385,7 +387,7 @@ fn old_and_added_trains_are_notified_after_a_change() {
     assert_eq!(gateway.execute_inputs(reports), expected);
 }
 
-fn draw_request(rng: &mut SmallRng, reply: &TrainReply) -> Request {
+pub fn draw_request(rng: &mut SmallRng, reply: &TrainReply) -> Request {
     let mut path = Vec::from_iter(reply.authority.iter().map(|held| held.segment));
     if path.is_empty() {
         let path = vec![SegmentId(rng.random_range(0..2 * ROSTER.sensor_count))];
@@ -413,7 +415,7 @@ fn draw_request(rng: &mut SmallRng, reply: &TrainReply) -> Request {
     }
 }
 
-fn draw_command(rng: &mut SmallRng, train_count: u32) -> Command {
+pub fn draw_command(rng: &mut SmallRng, train_count: u32) -> Command {
     let [train, other] = [(); 2].map(|()| TrainId(rng.random_range(0..train_count)));
     let block = BlockId(rng.random_range(0..ROSTER.sensor_count));
     let (id, blocks, speed_kmh) = (RestrictionId(rng.random_range(0..2)), vec![block], 30);
@@ -451,7 +453,7 @@ fn draw_command(rng: &mut SmallRng, train_count: u32) -> Command {
 }
 
 /// Returns what a train may do after `reply`.
-fn get_permission(reply: TrainReply) -> TrainReply {
+pub fn get_permission(reply: TrainReply) -> TrainReply {
     let outcome = match reply.outcome {
         Outcome::Accepted(_) if reply.find_recalled_block().is_none() => Outcome::Described,
         outcome => outcome,

@@ -24,7 +24,11 @@ use vumara_protocol::{BatchVersion, DeviceClass, DeviceId, Input, InputKind, Out
 const BLOCK: BlockId = BlockId(1);
 const TRAIN: u32 = TRAINS[0];
 
-fn create_switch_change(block: BlockId, switch_count: usize, position_index: u16) -> LayoutChange {
+pub fn create_switch_change(
+    block: BlockId,
+    switch_count: usize,
+    position_index: u16,
+) -> LayoutChange {
     let create_switch = |index| Switch {
         name: format!("W{index}"),
         positions: vec!["left".into(), "right".into()],
@@ -49,7 +53,12 @@ fn create_switch_change(block: BlockId, switch_count: usize, position_index: u16
     }
 }
 
-fn prepare_roles(fixture: &Fixture, layout: LayoutChange, blocks: &[u32], starts: bool) -> Change {
+pub fn prepare_roles(
+    fixture: &Fixture,
+    layout: LayoutChange,
+    blocks: &[u32],
+    starts: bool,
+) -> Change {
     Change {
         roles: AddedRoles {
             guest_count: 0,

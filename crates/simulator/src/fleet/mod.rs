@@ -20,6 +20,7 @@ use vumara_client::{
     Action, Client, ConnectionError, DeviceHandle, Endpoint, Event, GroupId, Ticket, TrainHandle,
 };
 use vumara_history::{CheckOptions, History, Recorder, check_history};
+use vumara_protocol::frame::ReplicaFrame;
 use vumara_protocol::{Answer, DeviceClass, InputKind, MATCH_QUORUM, ReplicaId, ReplicaMask};
 
 /// Each device makes its first call within this time of its start.
@@ -260,6 +261,16 @@ impl Fleet {
             match segment {
                 _ if socket.incarnation != process.incarnation => {}
                 Segment::Bytes(bytes) => {
+                    if let Ok(Some(ReplicaFrame::Hello(_))) = ReplicaFrame::parse(&mut &bytes[..])
+                        && !world.config.faulty.contains(socket.connection.replica)
+                    {
+                        let roster = process.client.get_cluster().roster;
+                        (process
+                            .devices
+                            .iter()
+                            .filter_map(|it| roster.get_device_id(it.class)))
+                        .for_each(|device| world.repetitions.record_connection(device));
+                    }
                     process.client.handle_bytes(now, socket.connection, &bytes)
                 }
                 _ => {
@@ -510,7 +521,7 @@ impl Fleet {
                     if input.header.kind == InputKind::Request
                         && matches!(device, DeviceHandle::Train(_))
                     {
-                        world.check_request(ticket, &input);
+                        world.check_request((process.incarnation, ticket), &input);
                     }
                     self.recorder.record_input(&input, now, now);
                     world.safety.sent_inputs.insert(input);
@@ -565,6 +576,7 @@ impl Fleet {
                         let answer = &certificate.answer;
                         tracing::debug!(?answer.device, reply = ?process.client.get_train_reply(train));
                         let deadline = process.client.get_permission_deadline(train);
+                        world.repetitions.record_answer(answer.device, ticket);
                         world.check_permission_deadline(answer.device, answer.height, deadline);
                     }
                     self.answers.push(certificate.answer);

@@ -10,8 +10,12 @@ use vumara_protocol::{DeviceId, Input};
 
 /// The newest request that the application of a train has made.
 struct OwnRequest {
-    ticket: Ticket,
-    session: u32,
+    /// The incarnation of its process, and its ticket there.
+    ticket: (u32, Ticket),
+    /// The key generation and session of its last transmission.
+    session: (u16, u32),
+    /// Whether it has had an answer. A new session then gets only a repetition.
+    is_settled: bool,
     path: Vec<SegmentId>,
     /// When any permission from it, or from its repetitions, must lapse.
     lapses_at: Micros,
@@ -27,6 +31,8 @@ struct DeviceRecord {
     request: Option<OwnRequest>,
     /// The height of the newest certified answer, unless a later input has been sent.
     answered_height: Option<u64>,
+    /// Whether a correct replica has greeted the client since the last request.
+    has_new_connection: bool,
 }
 
 #[derive(Default)]
@@ -35,6 +41,18 @@ pub(crate) struct RepetitionOracle(BTreeMap<DeviceId, DeviceRecord>);
 impl RepetitionOracle {
     fn get_record(&mut self, device: DeviceId) -> &mut DeviceRecord {
         self.0.entry(device).or_default()
+    }
+
+    /// Records that the client of `device` has a new connection to a correct replica.
+    pub(crate) fn record_connection(&mut self, device: DeviceId) {
+        self.get_record(device).has_new_connection = true;
+    }
+
+    /// Records that the newest input of `device`, which has `ticket`, has a certified answer.
+    pub(crate) fn record_answer(&mut self, device: DeviceId, ticket: Ticket) {
+        if let Some(own) = &mut self.get_record(device).request {
+            own.is_settled |= own.ticket.1 == ticket;
+        }
     }
 
     /// Records the notifications among the `frames` of a correct replica.
@@ -58,30 +76,39 @@ impl RepetitionOracle {
 
 impl World {
     /// Checks the first transmission of a train's request.
-    pub(crate) fn check_request(&mut self, ticket: Ticket, input: &Input) {
+    pub(crate) fn check_request(&mut self, ticket: (u32, Ticket), input: &Input) {
         let (now, header) = (self.now, input.header);
         let request = Request::decode(input.payload()).expect("the client encoded it");
         let path = request.get_path().to_vec();
         let lifetime_ms = (self.deployment.configuration.parameters).permission_lifetime_ms;
         let record = self.repetitions.get_record(header.device);
         let answered_height = record.answered_height.take();
-        let is_repeated = |own: &&OwnRequest| (own.ticket, own.session) == (ticket, header.session);
-        let Some(own) = record.request.as_ref().filter(is_repeated) else {
+        let has_new_connection = std::mem::take(&mut record.has_new_connection);
+        let session = (header.generation, header.session);
+        let is_repeated = |own: &&mut OwnRequest| {
+            own.ticket == ticket && (own.is_settled || own.session == session)
+        };
+        let Some(own) = record.request.as_mut().filter(is_repeated) else {
             record.request = Some(OwnRequest {
                 ticket,
-                session: header.session,
+                session,
+                is_settled: false,
                 path,
                 lapses_at: now + lifetime_ms * MILLISECOND,
             });
             return;
         };
         let notified_height = record.notifications.last().map(|it| it.0);
+        let is_reconnected =
+            std::mem::replace(&mut own.session, session) != session || has_new_connection;
         let failure = if path != own.path {
             Some((Check::Repetition, format!("asks for path={path:?}")))
         } else if now >= own.lapses_at {
             let cause = format!("follows lapses_at={}", own.lapses_at);
             Some((Check::Repetition, cause))
-        } else if answered_height.is_none() || notified_height < answered_height {
+        } else if answered_height.is_none()
+            || (notified_height < answered_height && !is_reconnected)
+        {
             let cause = format!(
                 "follows answered_height={answered_height:?}, and correct replicas have sent \
                  notified_height={notified_height:?}"

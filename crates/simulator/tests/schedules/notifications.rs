@@ -76,19 +76,11 @@ impl Cluster {
         self.run_for_ms(300);
     }
 
-    /// Keeps the next 3 rounds free of periodic requests of `train`, which wants position 5. One that
-    /// supersedes a repetition delays the grant by up to a round.
-    fn restart_request_period(&mut self, train: u32) {
-        self.simulation.set_destination(train, 5);
-        self.simulation.run_for(ROUND_US);
-    }
-
     /// Passes position 5 back and forth, at several phases of the devices' periods.
     fn check_handovers(&mut self, handover_count: u64) {
         let mut trains = [(FOLLOWER, 6), (LEADER, 4)];
         for index in 0..handover_count {
             let [(giver, giver_position), (taker, taker_position)] = trains;
-            self.restart_request_period(taker);
             self.simulation.set_destination(giver, giver_position);
             // The release, a `Clear` after it, and the request.
             self.expect_permission(taker, &[taker_position, 5], 3);
@@ -160,7 +152,6 @@ fn stop_takes_2_rounds_beside_2_liars() {
             cluster.impose_restriction(restriction);
             cluster.expect_permission(FOLLOWER, positions, 2);
             cluster.run_for_ms(300);
-            cluster.restart_request_period(FOLLOWER);
             let id = RestrictionId(0);
             cluster.simulation.send_command(Command::Lift { id });
             // A lift without a serial waits for a probe.
