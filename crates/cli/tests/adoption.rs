@@ -638,7 +638,8 @@ fn machines_continue_after_a_recovery_has_lost_their_layout() {
         &format!("keys issue --sensor B{BLOCK_COUNT} --output added.keys"),
         0,
     );
-    let [vehicle, console] = ["vehicle", "console"].map(|name| Machine::install(&cluster, name));
+    let [vehicle, console, idle] =
+        ["vehicle", "console", "idle"].map(|name| Machine::install(&cluster, name));
     let keys =
         [root.join("added.keys"), vehicle.0.get_sensor_key_file()].map(|it| vehicle.read_keys(it));
     let sensors = SensorClient::new(&(&vehicle.load_config()).into(), keys.concat()).unwrap();
@@ -679,4 +680,15 @@ fn machines_continue_after_a_recovery_has_lost_their_layout() {
     fs::remove_dir_all(console.0.0.join("links")).unwrap();
     assert_eq!(console.connect_train().get_epoch(), 1);
     gateway.stop();
+
+    let (id, area) = (
+        cluster.config.cluster_id,
+        "name = 'west'\ncluster_file = '.'",
+    );
+    let listing = format!("format_version = 1\n[[areas]]\n{area}\ncluster_id = '{id}'");
+    fs::write(idle.0.0.join("network.toml"), listing).unwrap();
+    let line = format!("dispatch --cluster network.toml stop B1 B{BLOCK_COUNT} --id 7");
+    run_line(&idle.0.0, &line, 0);
+    let text = console.run_line("dispatch show-restriction 7", 0);
+    assert!(text.contains(&format!("B1\n  B{BLOCK_COUNT}\n")), "{text}");
 }

@@ -135,10 +135,20 @@ impl<'a> AreaTask<'a> {
         let has_stored_match = matches.contains(&true);
         let is_resolved = order.resolution.find_unmatched_index().is_none();
         let may_be_concerned = has_stored_match || !is_resolved || selection.has_patterns();
+        let get_epoch = |known: &KnownConfiguration| known.get_config().epoch;
+        let stored_epoch = self.files.known.as_ref().map(get_epoch).ok();
         let opened = (may_be_concerned && self.report.has_keys).then(|| {
             let AreaConsole { session, known, .. } = self.open_console(order)?;
+            // A recovery may have lost the layout in which the selectors have matched.
+            let has_lost_match = stored_epoch != Some(get_epoch(known)) && {
+                let is_listed = selection
+                    .update_successions(|| known.list_successions())
+                    .is_ok();
+                let layout = known.get_layout().filter(|_| is_listed);
+                layout.is_none_or(|it| selection.list_concerns(it) != matches)
+            };
             // A stop waits for no download: see `Order::impose_stop`.
-            if !(order.action.is_stop() && is_resolved && has_stored_match) {
+            if !(order.action.is_stop() && is_resolved && has_stored_match) || has_lost_match {
                 (known.update_layout(&mut session.console))
                     .context("cannot read the current layout")?;
                 selection.update_successions(|| known.list_successions())?;
