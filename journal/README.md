@@ -74,6 +74,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [recovery-keys](recovery-keys.md): who signs a recovered epoch, how it reaches devices, and lost key generations.
 - [backups](backups.md): what a backup holds, and what a restore checks.
 - [recovery-manifest](recovery-manifest.md): why a recovered epoch has new keys and recorded ancestors.
+- [open-device-cases](open-device-cases.md): the cases in which a device stays locked out or late, and the testers' leads about such cases.
 - [adoption](adoption.md): how running devices change their epoch, and the counterexamples that shaped it.
 - [reconfiguration](reconfiguration.md): changes of layout, roster, parameters and keys in a running cluster.
 - [master-secret-replacement](master-secret-replacement.md): how devices get a replica's new key without a visit.

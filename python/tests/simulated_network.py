@@ -17,6 +17,7 @@ from mock_replicas import CLUSTER, ManualClock, derive_keys, seal_frame, sign_an
 from vumara import Client, commands
 from vumara.borsh import encode_value
 from vumara.device import PROBE_SESSION
+from vumara.statements import PART_HEADER, PART_SIZE
 from vumara.wire import (
     HELLO,
     INPUT_HEADER,
@@ -46,6 +47,8 @@ class MockReplica:
     hello_epoch: int = CLUSTER.epoch
     recovery_part: bytes = b""
     """The body of its response to any RecoveryRequest, if it sends one."""
+    statement: bytes = b""
+    """It serves the requested parts of this, in packets."""
     received: list[tuple[int, Input]] = dataclasses.field(default_factory=list)
     """Each input with the time of its arrival."""
 
@@ -126,6 +129,13 @@ class SimulatedSocket:
             self.key = derive_keys(device).keys[self.index]
         elif frame_type == FrameType.RECOVERY_REQUEST and replica.recovery_part:
             self.write_frames(encode_frame(FrameType.RECOVERY_PART, replica.recovery_part))
+        elif frame_type == FrameType.RECOVERY_REQUEST and replica.statement:
+            offset = int.from_bytes(body[8:], "little")
+            part = replica.statement[offset : offset + PART_SIZE]
+            header = PART_HEADER.pack(len(replica.statement), offset)
+            data = encode_frame(FrameType.RECOVERY_PART, header + part)
+            for start in range(0, len(data), MAX_PACKET_SIZE):
+                self.write_frames(data[start : start + MAX_PACKET_SIZE])
         elif frame_type == FrameType.PING:
             self.write_sealed_frame(FrameType.PONG)
         elif frame_type == FrameType.RECEIPT_REQUEST:

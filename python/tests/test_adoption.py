@@ -7,7 +7,7 @@ import struct
 
 import pytest
 from local_cluster import TIMEOUT_S, LocalCluster, format_addresses, reserve_ports
-from mock_replicas import CLUSTER, SIGNING_KEYS
+from mock_replicas import CLUSTER, SIGNING_KEYS, derive_keys
 from simulated_network import SimulatedNetwork
 from test_changes import apply_change, run_vumara
 from test_cluster import LAYOUT, PARAMETERS, register_train
@@ -162,6 +162,40 @@ def test_two_replicas_replace_the_recovery_keys_only_with_2_signatures(monkeypat
     cluster = network.client.cluster
     assert (cluster.epoch, cluster.recovery_keys.key_set) == (1, signer_count == 2)
     assert network.counts["attempts"] < 150
+
+
+@pytest.mark.parametrize(
+    ("silent_count", "reset_interval_ms", "max_duration_ms"),
+    [(0, None, 50_000), (2, None, 50_000), (6, None, 25_000), (0, 12_000, 200_000)],
+)
+def test_long_manifest_crosses_a_thin_link(
+    monkeypatch, silent_count, reset_interval_ms, max_duration_ms
+):
+    """One copy takes 15 s."""
+    public_keys = tuple(bytes(key.verify_key) for key in SIGNING_KEYS)
+    cluster = dataclasses.replace(CLUSTER, recovery_keys=RecoveryKeys(0, public_keys[:3]))
+    network = SimulatedNetwork(monkeypatch, kbit_per_s=32, cluster=cluster)
+    statement, received = bytes(range(250)) * 228, []
+    network.configure_replicas(hello_epoch=2)
+    network.configure_replicas(range(silent_count, 7), statement=statement)
+    monkeypatch.setattr(network.client, "_handle_statement", received.append)
+    for elapsed_ms in range(1_000, max_duration_ms + 1, 1_000):
+        network.run_for(1_000)
+        if received:
+            break
+        if reset_interval_ms and elapsed_ms % reset_interval_ms == 0:
+            network.client.disconnect()
+    assert received[:1] == [statement]
+
+
+def test_gateway_starts_with_the_keys_of_devices_that_the_cluster_lacks(monkeypatch):
+    network = SimulatedNetwork(monkeypatch)
+    client, device = network.client, CLUSTER.compute_device(0, CLUSTER.sensor_count)
+    client._keys = {**client._keys, device: derive_keys(device)}
+    monkeypatch.setattr(client, "_wait_for_roster", lambda *_: None)
+    assert client.add_sensor(CLUSTER.sensor_count).keys.device == device
+    with pytest.raises(ConfigError, match="block=5"):
+        client.add_sensor(CLUSTER.sensor_count + 1)
 
 
 def report_occupancy(cluster, config, timeout_s):

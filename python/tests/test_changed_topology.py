@@ -6,12 +6,14 @@ import shutil
 import struct
 from pathlib import Path
 
+import pytest
 from local_cluster import LocalCluster
+from mock_replicas import derive_keys
 from test_changes import run_vumara
 from test_cluster import PARAMETERS
 
-from vumara import load_cluster, load_topology
-from vumara.chain import RELEASED_CHANGES_PREAMBLE, read_changes
+from vumara import ConfigError, NetworkTrain, load_cluster, load_network, load_topology
+from vumara.chain import CHANGES_PREAMBLE, RELEASED_CHANGES_PREAMBLE, read_changes
 from vumara.layout_changes import load_current_topology
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures/changed-layout"
@@ -49,6 +51,9 @@ def test_each_change_leads_to_the_exported_layout(tmp_path):
             run_vumara(cluster, f"change export-layout --output {number}.bin")
             expected = load_topology(directory / f"{number}.bin")
             assert load_current_topology(load_cluster(directory)) == expected
+        for number in range(len(others)):
+            shutil.copy(directory / f"{number}.bin", directory / "layout.bin")
+            assert load_current_topology(load_cluster(directory)) == expected
 
 
 def write_changes(file, preamble, link, difference):
@@ -68,5 +73,20 @@ def test_file_of_version_1_is_applied_and_a_wrong_difference_is_not(tmp_path, ca
     assert not caplog.text
     for wrong in (b"", released[:20], released[:9] + b"\x55" + released[10:]):
         write_changes(file, RELEASED_CHANGES_PREAMBLE, link, wrong)
-        assert load_current_topology(cluster) == load_topology(directory / "layout.bin")
-    assert caplog.text.count("vumara change sync") == 3
+        with pytest.raises(ConfigError, match="vumara change sync"):
+            load_current_topology(cluster)
+
+
+def test_network_with_a_missing_difference_loads_but_starts_no_train(tmp_path, caplog):
+    directory = shutil.copytree(FIXTURE_DIRECTORY, tmp_path / "cluster")
+    ((link, _),) = read_changes(directory / "changes.bin")[1]
+    write_changes(directory / "changes.bin", CHANGES_PREAMBLE, link, b"")
+    (tmp_path / "network.toml").write_text(
+        'format_version = 1\n[[areas]]\nname = "a"\ncluster_file = "cluster/cluster.toml"\n'
+        f'cluster_id = "{load_cluster(directory).cluster_id.hex()}"\n'
+    )
+    network = load_network(tmp_path)
+    assert "vumara change sync" in caplog.text
+    device = network.areas[0].cluster.get_train_device(0)
+    with pytest.raises(ConfigError, match="area 'a' has no current layout"):
+        NetworkTrain(network, [{device: derive_keys(device)}], 0)

@@ -34,7 +34,7 @@ def measure_connection_time_ms(partition_ms, handshake_ms, max_socket_count=6):
         stack.callback(connection.close)
         connection.has_concurrent_attempts = max_socket_count > 1
         client_sockets, server_sockets_by_time = set(), {}
-        for now_ms in range(0, partition_ms + 10_000, STEP_MS):
+        for now_ms in range(0, partition_ms + max(10_000, 2 * handshake_ms), STEP_MS):
             connection.write_output(now_ms)
             open_sockets = {key.fileobj for key in selector.get_map().values()}
             assert len(open_sockets) <= max_socket_count
@@ -71,9 +71,33 @@ def test_slow_link_connects_at_its_first_attempt(handshake_ms):
     assert measure_connection_time_ms(0, handshake_ms) == handshake_ms
 
 
+def test_handshake_behind_the_full_queues_of_a_thin_link_succeeds():
+    assert measure_connection_time_ms(0, 32_000) == 32_000
+
+
 @pytest.mark.parametrize("partition_ms", range(10_000, 12_600, 420))
 def test_slow_link_connects_after_a_partition(partition_ms):
     assert measure_connection_time_ms(partition_ms, handshake_ms=1_000) <= 1_700
+
+
+def test_links_count_from_an_address_that_another_replica_has_taken():
+    with contextlib.ExitStack() as stack:
+        listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        selector = stack.enter_context(selectors.DefaultSelector())
+        replica = dataclasses.replace(CLUSTER.replicas[0], address=listener.getsockname())
+        cluster, frames = dataclasses.replace(CLUSTER, replicas=(replica,) * 2), []
+        connection = Connection(
+            cluster, 1, selector, lambda _, *it: frames.append(it), lambda _: None, RoundTrips()
+        )
+        stack.callback(connection.close)
+        connection.write_output(0)
+        accepted = stack.enter_context(listener.accept()[0])
+        accepted.sendall(HELLO_FRAME + encode_frame(FrameType.LINK, b"link"))
+        [(key, _)] = selector.select(60)
+        connection.read_input(key.fileobj, 0)
+        assert frames == [(FrameType.LINK, b"link")]
+        assert not connection.is_ready
+        assert connection.last_error == "Hello has replica=0, expected 1"
 
 
 @pytest.fixture

@@ -1,12 +1,14 @@
 """The queue, stops, yield orders, serials and closures against 7 replica processes."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from local_cluster import TIMEOUT_S, LocalCluster
 from test_cluster import BLOCK_COUNT, LAYOUT, PARAMETERS
 
-from vumara import EncodingError, SensorState, commands, movement
+from vumara import Client, EncodingError, SensorState, commands, movement
+from vumara.client import read_monotonic_ms
 
 # Train 0 stands on block 0 and train 1 on block 4. Both run towards block 2.
 PATHS = [[0, 2, 4], [9, 7, 5]]
@@ -146,6 +148,40 @@ def test_command_without_a_serial_directly_follows_that_of_another_client(railwa
         railway.execute_command(commands.Impose(7, commands.StopAll()))
         reply = other_client.execute_command(other, commands.Lift(7), TIMEOUT_S)
         assert isinstance(reply, commands.AwaitingConfirmation)
+
+
+@pytest.mark.parametrize("is_imposed_before_call", [True, False])
+def test_stalled_lift_applies_only_to_a_restriction_that_preceded_its_call(
+    railway, monkeypatch, is_imposed_before_call
+):
+    def impose_stop():
+        reply = railway.execute_command(commands.Impose(7, commands.StopAll()))
+        assert isinstance(reply, commands.Imposed)
+
+    stalls_ms = []
+    cluster = railway.cluster
+    with Client(
+        cluster.config, cluster.keys, lambda: read_monotonic_ms() + sum(stalls_ms)
+    ) as client:
+        console = client.add_dispatcher(1)
+        if is_imposed_before_call:
+            impose_stop()
+        # Logical time must pass the creation.
+        for _ in range(5):
+            time.sleep(0.05)
+            client.execute_command(console, commands.ShowTrain(0), TIMEOUT_S)
+        send_command = console.send_command
+
+        def send_and_stall(*arguments):
+            send_command(*arguments)
+            stalls_ms.append(2_500)
+            if not is_imposed_before_call:
+                impose_stop()
+
+        monkeypatch.setattr(console, "send_command", send_and_stall)
+        reply = client.execute_command(console, commands.Lift(7), TIMEOUT_S)
+    expected = commands.AwaitingConfirmation if is_imposed_before_call else commands.Refused
+    assert isinstance(reply, expected)
 
 
 def test_closure_is_in_force_only_on_track_that_is_reported_clear(railway):

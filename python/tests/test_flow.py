@@ -2,11 +2,13 @@
 
 import functools
 import itertools
+from types import SimpleNamespace
 
 import pytest
 from simulated_network import SimulatedNetwork
 
 from vumara import SensorState, commands
+from vumara.flow import FULL_SHARE
 from vumara.wire import FrameType, InputKind
 
 QUERY = commands.ShowBlock(0)
@@ -121,11 +123,14 @@ def test_lost_copies_of_distant_replicas_are_repaired_beside_3_near_ones(network
 @pytest.mark.parametrize(
     ("throttling_count", "expected"), [(2, range(80, 161)), (3, range(20, 29))]
 )
-def test_sensors_send_the_third_lowest_share_to_all_replicas(network, throttling_count, expected):
+@pytest.mark.parametrize("credit", [None, 0, FULL_SHARE - 1])
+def test_sensors_send_the_third_lowest_share_to_all_replicas(
+    monkeypatch, network, throttling_count, expected, credit
+):
+    """The sensors' initial credits are random, or all at one extreme."""
+    if credit is not None:
+        monkeypatch.setattr("vumara.sensor.secrets", SimpleNamespace(randbelow=lambda _: credit))
     sensors = start_sensors(network, 4)
-    # The count depends on the initial credits, which are otherwise random.
-    for index, sensor in enumerate(sensors):
-        sensor._share_credit = 64 * index
     network.configure_replicas(execution_ms=1_500, delay_ms=1_500)
     network.configure_replicas(range(throttling_count), report_share=64)
     # The command keeps the receipts recent.
@@ -193,6 +198,19 @@ def test_narrow_link_drains_after_an_outage(create_network, kbit_per_s):
     for _ in range(5):
         network.run_for(2_000 - execute_command(network, dispatcher, timeout_ms=1_500))
     assert network.counts["attempts"] <= 7
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/open-device-cases.md")
+def test_narrow_link_keeps_the_deadline_after_an_outage(create_network):
+    network = create_network(kbit_per_s=24)
+    dispatcher = start_dispatcher(network)
+    usual_ms = execute_command(network, dispatcher, timeout_ms=1_500)
+    network.run_for(2_000)
+    network.outage_end_ms = network.clock() + 3_000
+    waits_ms = [execute_command(network, dispatcher, timeout_ms=20_000) - 3_000]
+    waits_ms += [execute_command(network, dispatcher, timeout_ms=20_000) for _ in range(2)]
+    if max(waits_ms) > usual_ms + 1_000:
+        raise TimeoutError(f"{waits_ms=} exceed {usual_ms=} by over 1 s")
 
 
 def test_long_command_crosses_a_narrow_link(create_network):

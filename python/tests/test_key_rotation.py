@@ -22,7 +22,8 @@ def train():
 
 
 @pytest.mark.parametrize(
-    ("generation", "stated_session", "expected"), [(1, 0, True), (1, 1, False), (0, 1, False)]
+    ("generation", "stated_session", "expected"),
+    [(1, 0, True), (8, 0, True), (1, 1, False), (8, 1, False), (0, 1, False)],
 )
 def test_rotation_continues_only_the_session_of_this_process(
     train, generation, stated_session, expected

@@ -160,10 +160,11 @@ def test_orders_reach_an_area_after_its_recovery(railway):
     assert (stop.areas[0].train.path, stop.is_train_covered) == ((0, 4), False)
     lift = {0: commands.Lift(STOP_ORDER_ID)}
     [result] = dispatchers[1].send_commands(lift, TIMEOUT_S).values()
-    assert (result.status, type(result.error)) == (AreaStatus.UNKNOWN, vumara.RecoveredError)
+    # Rule 24 refuses it if the recovery's stop may be newer than the call.
+    assert result.status in (AreaStatus.AWAITING_CONFIRMATION, AreaStatus.REFUSED)
 
     for dispatcher, expected in zip(
-        dispatchers, [AreaStatus.AWAITING_CONFIRMATION, APPLIED], strict=True
+        dispatchers[::-1], [AreaStatus.AWAITING_CONFIRMATION, APPLIED], strict=True
     ):
         results = dispatcher.lift_restriction(STOP_ORDER_ID, TIMEOUT_S)
         assert list_statuses(results) == [expected, AreaStatus.NOT_CONCERNED]

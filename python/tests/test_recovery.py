@@ -1,5 +1,6 @@
 """The client in a recovered epoch."""
 
+import copy
 import dataclasses
 import json
 import shutil
@@ -13,7 +14,7 @@ from test_cluster import LAYOUT, PARAMETERS
 from vumara import Client, load_cluster, load_device_keys
 from vumara.chain import follow_link
 from vumara.config import load_initial_cluster
-from vumara.errors import EncodingError
+from vumara.errors import EncodingError, KeysRevokedError, LayoutMismatchError
 
 STOP_ORDER_ID = 2**32 - 1
 
@@ -151,3 +152,44 @@ def test_the_stop_order_needs_no_quota(tmp_path):
         keys = load_device_keys(cluster.directory / "devices/trains.keys", config)
         with Client(config, keys) as client:
             client.wait_for_answers(client.add_train(0), timeout_s=TIMEOUT_S)
+
+
+def recover_from_copies(cluster, lose_answers):
+    """Recover from 3 data directories, which are copied before `lose_answers` is called."""
+    cluster.kill_replicas()
+    for index in range(3):
+        directory = cluster.directory
+        shutil.copytree(directory / f"replica-{index}/data", directory / f"old-{index}")
+    cluster.start_replicas()
+    lose_answers()
+    cluster.kill_replicas()
+    run_vumara(cluster, "recover --accept-data-loss --output epoch-1 old-0 old-1 old-2")
+    install_epoch(cluster)
+    cluster.start_replicas()
+
+
+@pytest.mark.xfail(strict=True, raises=KeysRevokedError, reason="journal/open-device-cases.md")
+def test_keys_that_were_issued_in_advance_lock_no_device_out(tmp_path):
+    with LocalCluster(tmp_path, LAYOUT, PARAMETERS) as cluster:
+        run_vumara(cluster, "dispatch list")
+        command = "keys issue --train 0 --generation 1 --output next.keys"
+        recover_from_copies(cluster, lambda: run_vumara(cluster, command))
+        with Client(load_cluster(cluster.directory), cluster.keys) as client:
+            client.wait_for_answers(client.add_train(0), timeout_s=TIMEOUT_S)
+
+
+@pytest.mark.xfail(strict=True, raises=LayoutMismatchError, reason="journal/open-device-cases.md")
+def test_train_with_the_layout_of_a_lost_change_gets_a_session(tmp_path):
+    def change_layout():
+        layout = copy.deepcopy(LAYOUT)
+        layout["blocks"][0]["platform"] = True
+        (cluster.directory / "next.json").write_text(json.dumps(layout))
+        apply_change(cluster, "lost", "--layout next.json")
+        run_vumara(cluster, "change export-layout --output lost.bin")
+
+    with LocalCluster(tmp_path, LAYOUT, PARAMETERS) as cluster:
+        run_vumara(cluster, "dispatch list")
+        recover_from_copies(cluster, change_layout)
+        with Client(load_cluster(cluster.directory), cluster.keys) as client:
+            train = client.add_train(0, cluster.directory / "lost.bin")
+            client.wait_for_answers(train, timeout_s=TIMEOUT_S)

@@ -152,6 +152,13 @@ def follow_link(cluster: Cluster, encoding: bytes) -> Cluster:
     )
 
 
+def decode_layout_digest(encoding: bytes) -> bytes:
+    """Return the `layout_digest` of a signed link, without verifying it."""
+    signed: _SignedLink = decode_value(_SignedLink, encoding)
+    link: _Link = decode_value(_Link, bytes(signed.contents.decision))
+    return link.layout_digest.to_bytes(32, "little")
+
+
 def read_changes(file: Path) -> tuple[int, list[tuple[bytes, bytes]]]:
     """Return the version of `changes.bin`, and each change's link and layout's difference."""
     data = file.read_bytes() if file.exists() else CHANGES_PREAMBLE

@@ -16,7 +16,7 @@ from .config import Cluster, DeviceKeys, read_layout_digest
 from .connection import Connection
 from .controller import Controller
 from .device import Clock, Device, DeviceContext, PendingInput
-from .dispatcher import Dispatcher, may_lack_reports
+from .dispatcher import Dispatcher, is_repeated_after_recovery, may_lack_reports
 from .errors import ConfigError, KeysRevokedError, LayoutMismatchError, RecoveredError
 from .flow import Copies, RoundTrips, compute_backoff_ms, compute_report_share, find_third_highest
 from .heights import CertifiedHeights
@@ -25,6 +25,7 @@ from .link_store import LinkWriter, load_stored_links
 from .sensor import Sensor
 from .statements import follow_statement
 from .train import Train
+from .transfers import Transfers
 from .voter import QUORUM_SIZE
 from .wire import FrameType, Input, InputKind, parse_notification, parse_occupations
 
@@ -84,7 +85,7 @@ class Client:
         self._session_wait_budget_s = SESSION_WAIT_BUDGET_S
         self._next_renewal_ms = clock()
         self._renewal_timeout_count = 0
-        self._round_trips = RoundTrips()
+        self._round_trips, self._transfers = RoundTrips(), Transfers()
         self._selector, self._owns_selector = selector or selectors.DefaultSelector(), not selector
         self._connections = [
             Connection(
@@ -94,6 +95,7 @@ class Client:
                 self._handle_frame,
                 self._discard_votes,
                 self._round_trips,
+                self._transfers,
             )
             for replica in range(len(cluster.replicas))
         ]
@@ -136,10 +138,15 @@ class Client:
     def add_sensor(self, block: int) -> Sensor:
         """Start the sensor of `block`, and wait for its session within `SESSION_WAIT_BUDGET_S`.
 
-        A `CLEAR` that is reported before the session is open may count as expired.
+        A `CLEAR` that is reported before the session is open may count as expired. Beside the keys
+        of the cluster's sensors, that of a block which a recovery has lost waits for its return.
         """
-        self._wait_for_roster(0, block)
-        sensor = self._add_device(Sensor, self.cluster.get_sensor_device(block), block)
+        device = self.cluster.compute_device(0, block)
+        has_keys = block >= self.cluster.sensor_count and device in self._keys
+        if not (has_keys and any(self.cluster.has_device(0, each) for each in self._keys)):
+            self._wait_for_roster(0, block)
+            device = self.cluster.get_sensor_device(block)
+        sensor = self._add_device(Sensor, device, block)
         started_s = time.monotonic()
         with contextlib.suppress(TimeoutError):
             self.wait_until(lambda: not sensor.is_waiting, self._session_wait_budget_s)
@@ -152,8 +159,9 @@ class Client:
         """Start the switch controllers `devices`, such as a key file's, and return them by block.
 
         It waits for their sessions, which state the blocks. After a timeout, call it again.
-        A controller whose keys are revoked or whose block is retired is logged and left out, so
-        that the other blocks keep theirs. If all are refused, it raises the first one's error.
+        A controller whose keys are revoked, or whose block is retired or lost in a recovery, is
+        logged and left out, so that the other blocks keep theirs. If all are refused, it raises the
+        first one's error.
         """
         controllers = [
             known
@@ -161,9 +169,19 @@ class Client:
             else self._add_device(Controller, device, None)
             for device in devices
         ]
-        self.wait_until(lambda: not any(it.is_waiting for it in controllers), timeout_s)
-        by_block, refusals = {}, []
+
+        def is_settled() -> bool:
+            # An answer counts only once the client has the replicas' roster.
+            waiting = [it.keys.device for it in controllers if it.is_waiting]
+            is_answered = len(waiting) < len(controllers) or not waiting
+            return is_answered and not any(self.cluster.has_device(2, each) for each in waiting)
+
+        self.wait_until(is_settled, timeout_s)
+        by_block, refusals = {}, list[Exception]()
         for controller in controllers:
+            if controller.is_waiting:
+                refusals.append(ConfigError(f"the cluster has no device={controller.keys.device}"))
+                continue
             try:
                 controller.check_session()
             except (KeysRevokedError, LayoutMismatchError) as error:
@@ -252,16 +270,25 @@ class Client:
 
         In a client's first seconds, a query that shows a block as unknown, or a closure as not in
         force, is repeated until the sensors have had time to report. `timeout_s` applies to each.
-        A restriction that a recovery abandons is imposed in the new epoch.
+        A restriction that a recovery abandons is imposed in the new epoch. A command without a
+        serial that is refused for its wait is sent again with the height of the call.
         """
+        called_ms, wait_s = self._clock(), timeout_s
+        if self._needs_reconnection(command):
+            started_s = time.monotonic()
+            with contextlib.suppress(TimeoutError):
+                self.wait_until(self._is_connected, timeout_s)
+            wait_s = max(timeout_s - (time.monotonic() - started_s), 0)
         # With a `report_max_age_ms` close to the interval, the warm-up never ends.
         deadline_ms = self._clock() + max(1000 * timeout_s, self._heights.warm_up_ms)
         while True:
             now_ms = self._clock()
             is_last = not self._heights.is_warming_up(now_ms) or now_ms >= deadline_ms
-            dispatcher.send_command(command)
+            dispatcher.send_command(command, called_ms)
             try:
-                self.wait_for_answers(dispatcher, timeout_s=timeout_s)
+                self.wait_for_answers(dispatcher, timeout_s=wait_s)
+                if dispatcher.repeat_refused_command(command):
+                    self.wait_for_answers(dispatcher, timeout_s=timeout_s)
             except RecoveredError:
                 if not isinstance(command, Impose | ImposeWithReason):
                     raise
@@ -277,6 +304,21 @@ class Client:
             retry_at = time.monotonic() + QUERY_RETRY_INTERVAL_S
             while time.monotonic() < retry_at:
                 self.poll(MAX_POLL_TIMEOUT_S)
+
+    def _is_connected(self) -> bool:
+        return any(connection.is_ready for connection in self._connections)
+
+    def _needs_reconnection(self, command: Command) -> bool:
+        """Return whether `command` should wait, since all connections of an idle client have ended.
+
+        The client thereby adopts a recovery that preceded the call, which would abandon `command`.
+        """
+        if is_repeated_after_recovery(command):
+            return False
+        # The first poll reads a connection's last bytes, and the second its end.
+        self.poll()
+        self.poll()
+        return not self._is_connected()
 
     def _close_retired_connections(self) -> None:
         """A replaced or revoked key's thief could seal notifications for all of the devices."""
@@ -403,6 +445,7 @@ class Client:
             self._heights.begin_epoch(new)
         self.cluster = new
         self._link_writer.save_statement(new, self._clock())
+        self._transfers.discard_parts()
         for connection in self._connections:
             connection.follow_statement(new)
         if new.epoch != old.epoch:

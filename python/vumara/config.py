@@ -131,6 +131,15 @@ class Cluster:
         """Return the device identifier of the dispatcher with the index `dispatcher`."""
         return self.compute_device(2, _check_index("dispatcher", dispatcher, self.dispatcher_count))
 
+    def has_device(self, class_index: int, device: int) -> bool:
+        """Return whether the roster lists `device` in the class with `class_index`."""
+        counts = self.get_initial_counts()
+        if device < sum(counts):
+            return 0 <= device - sum(counts[:class_index]) < counts[class_index]
+        added_index, found_class = divmod(device - sum(counts), 3)
+        added_count = self.get_counts()[class_index] - counts[class_index]
+        return found_class == class_index and added_index < added_count
+
     def compute_device(self, class_index: int, index: int) -> int:
         """Return the identifier that a device has, or will have once a change has added it."""
         counts = self.get_initial_counts()

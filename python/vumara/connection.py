@@ -26,7 +26,8 @@ from .flow import (
 )
 from .keys import encode_key_requests, may_have_new_secret
 from .seals import SealVerifier
-from .statements import add_part, encode_recovery_request
+from .statements import encode_recovery_request
+from .transfers import Transfers
 from .wire import (
     RECEIPT_REQUEST,
     SUBSCRIBE_FRAME,
@@ -35,6 +36,7 @@ from .wire import (
     InputKind,
     encode_frame,
     find_later_epoch,
+    find_sender,
     parse_hello,
     parse_receipt,
     pop_frame,
@@ -65,6 +67,8 @@ MAX_ATTEMPT_RANK = 5
 
 So attempts last from 2 to 32 intervals, and some suit any handshake of up to 4.8 s.
 """
+MAX_HANDSHAKE_MS = 60_000
+"""The lifetime of an attempt of the highest rank, which outlasts a thin link's full queues."""
 SINGLE_ATTEMPT_MS = OVERDUE_MS << MAX_ATTEMPT_RANK
 """How long the only attempt of a connection without `has_concurrent_attempts` lasts."""
 READ_SIZE = 16_384
@@ -88,9 +92,7 @@ class _Stream:
     """Present while a receipt or the rest of the Hello is awaited."""
     challenge: bytes | None = None
     announced_epoch: int | None = None
-    """Present instead of `challenge` if the Hello has a later epoch."""
-    statement: bytearray = field(default_factory=bytearray)
-    """The parts that have arrived of the next statement."""
+    """Present instead of `challenge` if the Hello has a later epoch, or another replica."""
     is_suspected: bool = False
     requested_number: int = 0
     """The first link of the last request for links."""
@@ -139,6 +141,7 @@ class Connection:
         handle_frame: Callable[["Connection", int, bytes], None],
         handle_loss: Callable[[int], None],
         round_trips: RoundTrips,
+        transfers: Transfers | None = None,
     ) -> None:
         """`handle_frame` also gets an empty Hello when the replica has missed earlier inputs.
 
@@ -159,6 +162,7 @@ class Connection:
         """Otherwise it needs one descriptor while it dials, and returns later after an outage."""
         self._connect_at_ms: int | None = None
         self._round_trips = round_trips
+        self._transfers = transfers or Transfers()
         self._shortest_round_trip_ms = MAX_ROUND_TRIP_MS
         self._checked_ms: int | None = None
         # The header of the newest command, and when it was last written.
@@ -304,7 +308,8 @@ class Connection:
             self._may_have_new_secret = may_have_new_secret(cluster, self.replica)
             self._confirmed_keys, self._device_without_key = {}, None
         if stream and (stream.announced_epoch or 0) > cluster.epoch:
-            stream.output += encode_recovery_request(cluster)
+            stream.closes_at_ms = None
+            self._transfers.queue_replica(self.replica)
         elif is_new_epoch:
             self.close()
         elif stream and stream.challenge:
@@ -332,6 +337,9 @@ class Connection:
             self._start_attempt(now_ms)
         if stream is None:
             return
+        if (offset := self._transfers.poll_offset(self.replica, now_ms)) is not None:
+            is_full = len(stream.output) >= MAX_OUTPUT_SIZE
+            stream.output += b"" if is_full else encode_recovery_request(self._cluster, offset)
         if stream.missing_keys:
             # Every answer needs the key of the seals, whose device may be idle.
             seal_names = stream.seals.unproven_names if stream.seals else set()
@@ -370,8 +378,7 @@ class Connection:
             stream, frame_count = self._keep_socket(source, now_ms), 0
             if stream.silent_since_ms is not None:
                 stream.silent_since_ms = now_ms
-            if stream.announced_epoch is not None:
-                stream.closes_at_ms = now_ms + LINK_TIMEOUT_MS
+            self._transfers.record_bytes(self.replica, now_ms)
             stream.input += data
             while stream is self._stream and (frame := pop_frame(stream.input)):
                 frame_count += frame[0] != FrameType.SEAL
@@ -389,7 +396,10 @@ class Connection:
     def check_timeout(self, now_ms: int) -> None:
         """Suspect a connection whose Hello or receipt is overdue. Call this after reading."""
         stream, self._checked_ms = self._stream, now_ms
-        if stream and stream.closes_at_ms is not None and now_ms >= stream.closes_at_ms:
+        if stream and (
+            (stream.closes_at_ms is not None and now_ms >= stream.closes_at_ms)
+            or self._transfers.is_overdue(self.replica, stream.is_transferring, now_ms)
+        ):
             self.close()
             return
         if stream is None or stream.silent_since_ms is None or stream.is_suspected:
@@ -475,6 +485,7 @@ class Connection:
     def _discard_socket(self, closed: socket.socket, error: str | None) -> None:
         if self._stream and self._stream.socket is closed:
             self._stream = None
+            self._transfers.remove_replica(self.replica)
             self._handle_loss(self.replica)
         self._attempts = {rank: kept for rank, kept in self._attempts.items() if kept is not closed}
         self._attempt_times_ms.pop(closed, None)
@@ -510,6 +521,9 @@ class Connection:
                 self._discard_socket(attempt, "no Hello before the attempt was replaced")
             if self._attempts:
                 return
+        longest = self._attempts.get(rank) if rank == MAX_ATTEMPT_RANK else None
+        if longest and now_ms < self._attempt_times_ms[longest] + MAX_HANDSHAKE_MS:
+            rank -= 2
         if rank in self._attempts:
             self._discard_socket(self._attempts[rank], "no Hello before the attempt was replaced")
         address = self._cluster.replicas[self.replica].address
@@ -531,27 +545,39 @@ class Connection:
 
     def _receive_frame(self, stream: _Stream, frame_type: int, body: bytes, now_ms: int) -> None:
         if frame_type == FrameType.RECOVERY_PART and (stream.challenge or stream.announced_epoch):
-            self._receive_part(stream, body)
+            self._receive_part(stream, body, now_ms)
         elif stream.announced_epoch is not None:
-            return
+            if frame_type == FrameType.LINK and stream.announced_epoch == self._cluster.epoch:
+                number = int.from_bytes(body[:4], "little")
+                stream.announced_number = max(stream.announced_number, number)
+                self._handle_frame(self, frame_type, body)
         elif (
             frame_type == FrameType.HELLO
             and not stream.challenge
             and (epoch := find_later_epoch(self._cluster, body))
         ):
             stream.announced_epoch, stream.silent_since_ms = epoch, None
-            stream.is_suspected, stream.closes_at_ms = False, now_ms + LINK_TIMEOUT_MS
-            stream.output += encode_recovery_request(self._cluster)
+            stream.is_suspected = False
+            self._transfers.queue_replica(self.replica)
             self.last_error = f"it announces epoch={epoch}, but has sent no signed manifest of it"
+        elif (
+            frame_type == FrameType.HELLO
+            and not stream.challenge
+            and (sender := find_sender(self._cluster, body)) not in (None, self.replica)
+        ):
+            # Another replica may have moved to this address, which its links then show.
+            stream.announced_epoch, stream.silent_since_ms = self._cluster.epoch, None
+            stream.is_suspected, stream.closes_at_ms = False, now_ms + LINK_TIMEOUT_MS
+            self.last_error = f"Hello has replica={sender}, expected {self.replica}"
         else:
             self._receive_epoch_frame(stream, frame_type, body, now_ms)
 
-    def _receive_part(self, stream: _Stream, body: bytes) -> None:
-        if add_part(stream.statement, body):
-            encoding, stream.statement = bytes(stream.statement), bytearray()
+    def _receive_part(self, stream: _Stream, body: bytes, now_ms: int) -> None:
+        if encoding := self._transfers.add_part(self.replica, body):
+            if stream.announced_epoch is not None:
+                # It ends unless the statement advances the client.
+                stream.closes_at_ms = now_ms + LINK_TIMEOUT_MS
             self._handle_frame(self, FrameType.RECOVERY_PART, encoding)
-        elif len(stream.output) < MAX_OUTPUT_SIZE:
-            stream.output += encode_recovery_request(self._cluster, len(stream.statement))
 
     def _receive_epoch_frame(
         self, stream: _Stream, frame_type: int, body: bytes, now_ms: int
@@ -561,7 +587,10 @@ class Connection:
         if frame_type == FrameType.HELLO:
             stream.challenge = parse_hello(self._cluster, self.replica, body)
             stream.silent_since_ms = None
-            stream.output += encode_recovery_request(self._cluster)
+            if self._transfers.has_parts(self.replica):
+                self._transfers.queue_replica(self.replica)
+            else:
+                stream.output += encode_recovery_request(self._cluster)
         elif frame_type == FrameType.RECEIPT:
             self._receive_receipt(stream, body, now_ms)
         if stream.is_suspected or frame_type == FrameType.HELLO:

@@ -485,8 +485,8 @@ class Device(ABC):
     def _create_open(self, session: int) -> PendingInput:
         device, generation, own = self.keys.device, self.keys.generation, self._own_session
         nonce = secrets.randbits(64)
-        may_continue = self._CAN_CONTINUE_SESSION and not self._is_taken_over
-        if may_continue and session != PROBE_SESSION and own and own[0] < generation:
+        # A skipped generation may hide a takeover, after which replicas ignore the continuation.
+        if self._CAN_CONTINUE_SESSION and session == 0 and own and own[0] < generation:
             nonce = CONTINUATION_PREFIX << 48 | own[0] << 32 | own[1]
         sent = Input(device, generation, InputKind.OPEN, 0, session, 0, nonce, self._layout_tag)
         return self._create_pending(sent, self._clock())

@@ -27,6 +27,12 @@ CONFIRMED_COMMANDS = (
     commands.ClampSwitch,
 )
 """The commands that may need a second dispatcher."""
+SERIAL_REFUSALS = (
+    commands.Refused(commands.UnknownRestriction()),
+    commands.Refused(commands.UnknownClosure()),
+    commands.Refused(commands.NoRemoval()),
+)
+"""Those of rule 24."""
 QUERIES = (
     commands.ListRestrictions,
     commands.ListRestrictionDetails,
@@ -63,6 +69,11 @@ def _lacks_serial(command: Command) -> bool:
     return isinstance(command, commands.Lift | commands.CompleteRemoval | commands.ReinstateTrain)
 
 
+def is_repeated_after_recovery(command: Command) -> bool:
+    """Return whether a blocking call sends `command` again if a recovery abandons it."""
+    return isinstance(command, (*QUERIES, commands.Impose, commands.ImposeWithReason))
+
+
 class Dispatcher(Device):
     """Sends one command at a time."""
 
@@ -78,6 +89,9 @@ class Dispatcher(Device):
         # Of the newest command, if it is one of `CONFIRMED_COMMANDS`.
         self._called_ms: int | None = None
         self._known_height = 0
+        # Whether the newest command has stated a wait, which rule 24 may have counted against it.
+        self._has_stated_wait = False
+        self._uses_known_height = False
         # How long before `_called_ms` the input behind the reference height may have been sent.
         self._max_height_age_ms = MAX_HEIGHT_AGE_MS
 
@@ -101,6 +115,7 @@ class Dispatcher(Device):
             heights.newest_height if (heights.certified_ms or 0) <= called_ms else 0
         )
         self._max_height_age_ms = 0 if _lacks_serial(command) else MAX_HEIGHT_AGE_MS
+        self._has_stated_wait = self._uses_known_height = False
         self._submit_input(payload)
         if self._is_awaiting_probe():
             # An earlier probe may be too old to date the command.
@@ -108,9 +123,25 @@ class Dispatcher(Device):
         self._pending_command = command
         self.reply = self._abandoned_command = None
 
+    def repeat_refused_command(self, command: Command) -> bool:
+        """Send the newest `command` again, if rule 24 may have refused it for its wait.
+
+        It gets the height that the client had at its call. Whatever existed then is older than the
+        call. Returns whether it was sent.
+        """
+        if not (self.reply in SERIAL_REFUSALS and _lacks_serial(command) and self._has_stated_wait):
+            return False
+        if self._known_height == 0 or self._called_ms is None:
+            return False
+        self._has_stated_wait, self._uses_known_height = False, True
+        self._submit_input(encode_value(Command, command, "command"))
+        self._pending_command, self.reply = command, None
+        return True
+
     def begin_epoch(self, cluster: Cluster) -> None:
         """Open a session in the epoch of `cluster`, and abandon a command that is no query."""
         super().begin_epoch(cluster)
+        self._known_height = 0
         if self._pending_command is not None and not isinstance(self._pending_command, QUERIES):
             self._abandoned_command, self._pending_command = self._pending_command, None
             self._is_deferred, self._called_ms = False, None
@@ -146,7 +177,9 @@ class Dispatcher(Device):
 
     def _is_awaiting_height(self) -> bool:
         now_ms, certified_ms = self._clock(), self._heights.certified_ms
-        if self._called_ms is None or now_ms >= self._called_ms + MAX_HEIGHT_WAIT_MS:
+        if self._called_ms is None or self._uses_known_height:
+            return False
+        if now_ms >= self._called_ms + MAX_HEIGHT_WAIT_MS:
             return False
         # A delayed answer carries a height that can be as old as its input.
         sent_ms = self._heights.newest_sent_ms
@@ -158,11 +191,12 @@ class Dispatcher(Device):
         if self._called_ms is None:
             return super()._prepare_header(now_ms)
         height, certified_ms = self._heights.newest_height, self._heights.certified_ms
-        is_overdue = now_ms >= self._called_ms + MAX_HEIGHT_WAIT_MS
+        is_overdue = self._uses_known_height or now_ms >= self._called_ms + MAX_HEIGHT_WAIT_MS
         if is_overdue or certified_ms is None or height == self._known_height:
             return 0, self._known_height
         # Rule 24 needs an upper bound on the wait for `height`, and clock readings are truncated.
         wait_s = (certified_ms - self._called_ms) // 1000 + 1
+        self._has_stated_wait = True
         return wait_s, height
 
     def _handle_probe_answer(self, answer: Answer) -> None:

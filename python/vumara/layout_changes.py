@@ -4,7 +4,6 @@ No replica signs a difference. So the result is encoded again, and counts only i
 of the newest verified link. Values that the client does not interpret stay encoded.
 """
 
-import logging
 import struct
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
@@ -12,9 +11,9 @@ from typing import TypeVar
 
 from blake3 import blake3
 
-from .chain import read_changes
+from .chain import decode_layout_digest, read_changes
 from .config import LAYOUT_MAGIC, Cluster, read_layout_file
-from .errors import EncodingError
+from .errors import ConfigError, EncodingError
 from .layout import (
     BORDER_VERSION,
     ORIGIN_VERSION,
@@ -196,24 +195,26 @@ class _Draft:
 def load_current_topology(cluster: Cluster) -> Topology:
     """Return the layout of `cluster`, from the `layout.bin` and `changes.bin` beside its file.
 
-    If those do not lead to it, log a warning and return `layout.bin`, which may be an export.
+    `layout.bin` may be any layout of the cluster. Raises `ConfigError` if the later differences
+    are missing or wrong.
     """
     assert cluster.layout_file is not None
     contents = read_layout_file(cluster.layout_file)
-    if cluster.configuration_number > 0 and not contents.endswith(cluster.layout_digest):
-        file = cluster.layout_file.with_name("changes.bin")
-        try:
-            draft, (file_version, changes) = _Draft(contents), read_changes(file)
-            for _, difference in changes[: cluster.configuration_number]:
-                draft.apply_difference(difference, file_version)
-            if not (changed := draft.encode()).endswith(cluster.layout_digest):
-                raise ValueError(f"they do not lead to layout_digest={cluster.layout_digest.hex()}")
-            return parse_topology(changed)
-        except (OSError, EncodingError, ValueError, IndexError) as error:
-            logging.getLogger("vumara").warning(
-                "%s: using layout.bin without the layout's differences: %s; delete the file and run"
-                " `vumara change sync`",
-                file,
-                error,
-            )
-    return load_topology(cluster.layout_file)
+    if cluster.configuration_number == 0 or contents.endswith(cluster.layout_digest):
+        return load_topology(cluster.layout_file)
+    file = cluster.layout_file.with_name("changes.bin")
+    try:
+        draft, (file_version, changes) = _Draft(contents), read_changes(file)
+        del changes[cluster.configuration_number :]
+        digests = enumerate((decode_layout_digest(link) for link, _ in changes), 1)
+        applied_count = max((n for n, digest in digests if contents.endswith(digest)), default=0)
+        for _, difference in changes[applied_count:]:
+            draft.apply_difference(difference, file_version)
+        if not (changed := draft.encode()).endswith(cluster.layout_digest):
+            digest = cluster.layout_digest.hex()
+            raise ValueError(f"the differences do not lead to layout_digest={digest}")
+        return parse_topology(changed)
+    except (OSError, EncodingError, ValueError, IndexError) as error:
+        raise ConfigError(
+            f"{file}: {error}; delete the file and run `vumara change sync`"
+        ) from None

@@ -1,5 +1,6 @@
 """The areas of a network, and the paths through them, as in docs/areas.md."""
 
+import logging
 import os
 import re
 from collections.abc import Sequence
@@ -20,8 +21,8 @@ from .config import (
     parse_toml,
     read_text,
 )
-from .errors import EncodingError
-from .layout import Border, Topology
+from .errors import ConfigError, EncodingError
+from .layout import Border, Topology, load_topology
 from .layout_changes import load_current_topology
 
 MAX_AREA_COUNT = 256
@@ -40,6 +41,8 @@ class Area:
     name: str
     cluster: Cluster
     topology: Topology
+    layout_error: str | None = None
+    """Why `topology` is only that of `layout.bin`. A console still starts, but no train."""
 
 
 @dataclass(frozen=True)
@@ -91,6 +94,18 @@ def _check_entries(entries: Any) -> None:
                 raise ValueError(f"areas[{index}].guests has {home!r}, which is no area's name")
 
 
+def _load_area(name: str, cluster: Cluster) -> Area:
+    assert cluster.layout_file is not None
+    try:
+        return Area(name, cluster, load_current_topology(cluster))
+    except ConfigError as error:
+        area = Area(name, cluster, load_topology(cluster.layout_file), str(error))
+    logging.getLogger("vumara").warning(
+        "area %r has no current layout: %s", name, area.layout_error
+    )
+    return area
+
+
 def load_network(path: str | os.PathLike[str]) -> Network:
     """Read a `network.toml` file, or the one in the directory `path`, and its areas' files."""
     file = Path(path, "network.toml") if Path(path).is_dir() else Path(path)
@@ -109,7 +124,7 @@ def load_network(path: str | os.PathLike[str]) -> Network:
                     f"cluster_id={entry['cluster_id']} of area {entry['name']!r} differs from"
                     f" {cluster.cluster_id.hex()} in its cluster file"
                 )
-            areas.append(Area(entry["name"], cluster, load_current_topology(cluster)))
+            areas.append(_load_area(entry["name"], cluster))
         names, ids = (
             {area.name.lower() for area in areas},
             {area.cluster.cluster_id for area in areas},

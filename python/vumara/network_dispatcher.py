@@ -148,8 +148,12 @@ class _AreaConsole(Client):
     def send_once(self, command: Command) -> _Steps[AreaResult]:
         dispatcher = self.dispatcher
         assert dispatcher is not None
+        if self._needs_reconnection(command):
+            yield from self.await_condition(self._is_connected)
         dispatcher.send_command(command, self.called_ms)
         yield from self.await_condition(lambda: not dispatcher.is_waiting)
+        if dispatcher.repeat_refused_command(command):
+            yield from self.await_condition(lambda: not dispatcher.is_waiting)
         dispatcher.check_session()
         if dispatcher.reply is None:
             raise VumaraError(f"command={command!r} was abandoned, and may have executed")

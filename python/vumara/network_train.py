@@ -102,6 +102,9 @@ class NetworkTrain:
         """`keys` is the result of `load_network_keys`, and `train` the train's index."""
         if len(keys) != len(network.areas):
             raise ConfigError(f"keys has {len(keys)} areas, expected {len(network.areas)}")
+        for each in network.areas:
+            if each.layout_error:
+                raise ConfigError(f"area {each.name!r} has no current layout: {each.layout_error}")
         self.network, self._clock = network, clock
         with contextlib.ExitStack() as stack:
             self._selector = stack.enter_context(selectors.DefaultSelector())

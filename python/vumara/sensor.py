@@ -132,6 +132,9 @@ class Sensor(Device):
         now_ms = self._clock()
         if self._skipped is pending and now_ms < self._next_offer_ms:
             return False
+        # A repetition would add to the share of one report per interval.
+        is_extra = self._is_repeating and self._skipped is not pending and report_share < FULL_SHARE
+        report_share = 0 if is_extra else report_share
         self._share_credit += FULL_SHARE if self.acknowledged_state is None else report_share
         if self._share_credit >= FULL_SHARE:
             self._share_credit -= FULL_SHARE

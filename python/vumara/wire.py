@@ -108,6 +108,19 @@ def find_later_epoch(cluster: Cluster, body: bytes) -> int | None:
     return int(epoch) if is_own and epoch > cluster.epoch else None
 
 
+def find_sender(cluster: Cluster, body: bytes) -> int | None:
+    """Return the replica that a Hello names, if all its other fields fit `cluster`."""
+    if len(body) != HELLO.size:
+        return None
+    version, cluster_id, epoch, sender, _ = HELLO.unpack(body)
+    is_member = (version, cluster_id, epoch) == (
+        PROTOCOL_VERSION,
+        cluster.cluster_id,
+        cluster.epoch,
+    )
+    return int(sender) if is_member else None
+
+
 def parse_hello(cluster: Cluster, replica: int, body: bytes) -> bytes:
     """Check the Hello of `replica` against `cluster`, and return its challenge."""
     if len(body) != HELLO.size:

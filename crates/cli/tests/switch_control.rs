@@ -309,3 +309,21 @@ fn the_controllers_of_an_area_follow_its_guests() {
         );
     }
 }
+
+#[test]
+fn controllers_beyond_the_limit_of_one_change_are_left_for_the_next() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    run_line(
+        root,
+        "init --sensor-count=200 --train-count=1 --no-device-keys --output=cluster",
+    );
+    // The added dispatchers leave room for one controller.
+    let line = "change prepare --cluster=cluster --add-dispatchers=65535 --output=next.change";
+    let refusal = run_vumara(root, line.split(' ').chain(["--control-switches"]));
+    assert_refused(&refusal, &["add them first"]);
+    let output = run_vumara(root, line.split(' ').chain(["--add-controllers"]));
+    let [text, warning] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    assert!(text.contains("+ 1 controllers"), "{text}{warning}");
+    assert!(warning.contains("repeat --add-controllers"), "{warning}");
+}

@@ -27,6 +27,8 @@ pub(crate) struct CommandDate {
     known_wait_s: u8,
     /// How long before `called_us` the input behind the reference height may have been sent.
     max_age_us: Micros,
+    /// The command takes `known_height`.
+    is_fixed: bool,
 }
 
 /// Returns the newest height, and the seconds from `called_us` to its certification, rounded up.
@@ -55,6 +57,7 @@ impl CommandDate {
             known_height,
             known_wait_s,
             max_age_us: MAX_HEIGHT_AGE_US,
+            is_fixed: false,
         }
     }
 
@@ -65,6 +68,16 @@ impl CommandDate {
             known_wait_s: 0,
             ..self
         }
+    }
+
+    /// Returns the date with which a refused command without a serial may be sent again: the height of its
+    /// call, which needs no wait. Whatever existed then is older than the call.
+    pub(crate) fn fix_at_call(self) -> Option<Self> {
+        (self.max_age_us == 0 && !self.is_fixed && self.known_height > 0 && self.known_wait_s == 0)
+            .then_some(Self {
+                is_fixed: true,
+                ..self
+            })
     }
 
     /// Returns the date of the command in `payload`, if it may need a second dispatcher.
@@ -99,7 +112,7 @@ impl CommandDate {
     /// Returns the header's `reference_height` and `value` for a transmission at `now`, or `None` to
     /// wait for a probe.
     pub(crate) fn find_height(&self, now: Micros, heights: &CertifiedHeights) -> Option<(u64, u8)> {
-        if now >= self.get_deadline() {
+        if self.is_fixed || now >= self.get_deadline() {
             return Some((self.known_height, self.known_wait_s));
         }
         // A delayed answer carries a height that can be as old as its input.

@@ -25,3 +25,13 @@ pub(crate) fn list_occupied_segments<S: Copy, I: Iterator<Item = S>>(
     }
     segments
 }
+
+/// Returns whether the front may be in a block that [`list_occupied_segments`] cannot name, because
+/// its layout `is_outdated`. Only a permitted segment ahead of the front excludes that.
+pub(crate) fn may_hide_overrun<S: PartialEq>(
+    is_outdated: bool,
+    last_permitted_segment: Option<S>,
+    occupied_segments: &[S],
+) -> bool {
+    is_outdated && last_permitted_segment.is_some_and(|it| occupied_segments.contains(&it))
+}

@@ -339,9 +339,8 @@ impl<T: Tally> Session<T> {
 
     /// Returns `own_session` if the next open rotates a train's keys, and so need not withhold blocks.
     fn find_continued_session(&self) -> Option<(u16, u32)> {
-        let may_continue = matches!(self.handle, DeviceHandle::Train(_))
-            && !self.is_taken_over
-            && self.number != PROBE_SESSION;
+        // A skipped generation may hide a takeover, after which replicas ignore the continuation.
+        let may_continue = matches!(self.handle, DeviceHandle::Train(_)) && self.number == 0;
         (self.own_session).filter(|own| may_continue && own.0 < self.keys.generation)
     }
 

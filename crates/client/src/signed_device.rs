@@ -226,6 +226,17 @@ impl SignedDevice {
         self.send_payload(now, payload, outbox)
     }
 
+    /// Sends the newest command, which rule 24 may have refused for its wait, with the height of its call.
+    pub(crate) fn repeat_command(
+        &mut self,
+        now: Micros,
+        payload: Vec<u8>,
+        outbox: &mut Outbox,
+    ) -> Option<Ticket> {
+        self.command_date = Some(self.command_date?.fix_at_call()?);
+        Some(self.send_payload(now, payload, outbox))
+    }
+
     fn send_payload(&mut self, now: Micros, payload: Vec<u8>, outbox: &mut Outbox) -> Ticket {
         (self.deferred_payload, self.is_resent) = (Some(payload), false);
         self.last_ticket.advance();

@@ -45,9 +45,15 @@ pub(crate) const MAX_ROUND_TRIP_US: Micros = 1_000_000;
 pub(crate) const MAX_CONGESTED_ROUND_TRIP_US: Micros = 8_000_000;
 /// A suspected connection or a connection attempt is closed after this time, plus two round trips.
 pub(crate) const CLOSE_TIMEOUT_US: Micros = 3_000_000;
+/// The lifetime of a channel's oldest attempt. Attempts can fill the queues of a thin link, and then
+/// only one that outlasts those measures the round trip, which slows the others down.
+pub(crate) const MAX_HANDSHAKE_US: Micros = 60_000_000;
 /// The time in which a long command and its answer must cross a slow link. 7 copies of the longest
 /// frame take 17.5 s at 64 kbit/s.
 pub(crate) const TRANSFER_TIMEOUT_US: Micros = 20_000_000;
+/// How long a replica that sends a statement keeps another one waiting. Three copies of a manifest of
+/// 80 KB take this long at 32 kbit/s.
+pub(crate) const MAX_TURN_US: Micros = 60_000_000;
 
 /// A connection's votes count for this long after the client chose the newest nonce that the replica
 /// has sealed. It exceeds [`NONCE_INTERVAL_US`] plus twice [`MAX_ROUND_TRIP_US`].

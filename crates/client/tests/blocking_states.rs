@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use replicas::LocalCluster;
 use vumara_authority::SensorState::{Clear, Disturbed, Occupied};
 use vumara_authority::{
-    BlockId, Command, CommandReply, Detection, Device, Layout, Parameters, Request, SegmentId,
+    BlockId, Command, CommandReply, Detection, Device, Layout, Parameters, Request, Restriction,
+    RestrictionId, SegmentId,
 };
 use vumara_client::{ClientError, DispatcherClient, SensorClient, ServiceConfig, TrainClient};
 use vumara_config::ProvisioningKeys;
@@ -393,13 +394,14 @@ fn check_overrun_into_added_block(is_permitted: impl Fn(&TrainClient, &[SegmentI
     let [layout, longer_layout] = [BLOCK_COUNT, BLOCK_COUNT + 1].map(Layout::straight_line);
     let keys = fixture.derive_keys(BLOCK_COUNT, 0);
     let mut train = TrainClient::connect(&fixture.service, &layout, keys, TIMEOUT).unwrap();
-    let last_block = BlockId(BLOCK_COUNT - 1);
-    let [last, added] = [last_block.0, BLOCK_COUNT].map(|block| SegmentId(2 * block));
-    let mut sensors = fixture.create_sensors(&[last_block.0]);
-    sensors.set_state(last_block, Occupied).unwrap();
+    let blocks = [BLOCK_COUNT - 2, BLOCK_COUNT - 1, BLOCK_COUNT];
+    let [previous, last, added] = blocks.map(|block| SegmentId(2 * block));
+    let mut sensors = fixture.create_sensors(&blocks[..2]);
+    sensors.set_state(BlockId(blocks[0]), Occupied).unwrap();
+    sensors.set_state(BlockId(blocks[1]), Clear).unwrap();
     sensors.wait_until_acknowledged(TIMEOUT).unwrap();
-    let path = vec![last];
-    (train.send_request(&Request::Register { path: path.clone() }, TIMEOUT)).unwrap();
+    let path = vec![previous];
+    (train.send_request(&Request::Register { path }, TIMEOUT)).unwrap();
     let config = &fixture.cluster.config;
     let change = config.prepare_change(&layout, &longer_layout).unwrap();
     let mut dispatchers = [0, 1].map(|index| fixture.connect_dispatcher(index));
@@ -408,12 +410,15 @@ fn check_overrun_into_added_block(is_permitted: impl Fn(&TrainClient, &[SegmentI
     }
     dispatchers[1].wait_for_change(TIMEOUT).unwrap();
 
-    let (request, start) = (Request::Move { path, marks: 1 }, Instant::now());
+    let path = vec![previous, last];
+    let (request, start) = (Request::Move { path, marks: 2 }, Instant::now());
     loop {
+        sensors.run_for(Duration::from_millis(20)).unwrap();
         train.send_request(&request, TIMEOUT).unwrap();
+        let was_permitted = !train.get_permitted_path(&[last]).is_empty();
         let is_overrun_permitted = is_permitted(&train, &[last, added]);
         // A permission that is still valid excludes a lapse as the cause of no permission.
-        if is_permitted(&train, &[last]) {
+        if was_permitted && train.get_link().is_some() && is_permitted(&train, &[previous]) {
             return assert!(
                 !is_overrun_permitted,
                 "the overrun into the added block has not ended the permission"
@@ -431,7 +436,6 @@ fn overrun_into_a_block_that_a_change_has_added_ends_the_permission() {
 }
 
 #[test]
-#[should_panic(expected = "the overrun into the added block has not ended the permission")]
 #[expect(
     deprecated,
     reason = "programs of 0.4.0 state their position by a predicate"
@@ -511,4 +515,80 @@ fn backdating_ends_with_the_first_part_of_a_change() {
     change.amendment.device_counts[1] += 1;
     dispatcher.propose_change(&change, TIMEOUT).unwrap();
     assert!(propose_revocation(&mut dispatcher).1 > backdated_expiry_ms + 2_000);
+}
+
+#[test]
+fn gateway_starts_with_the_keys_of_a_sensor_that_the_cluster_lacks() {
+    let fixture = Fixture::new(2_000, 8_000);
+    // A change would give the first identifier after the roster to the next block's sensor.
+    let missing_device = fixture.service.cluster.roster.device_count();
+    let mut sensors = fixture.create_sensors(&[missing_device, 0]);
+    sensors.set_state(BlockId(BLOCK_COUNT), Clear).unwrap();
+    sensors.set_state(BlockId(0), Occupied).unwrap();
+    let (mut dispatcher, start) = (fixture.connect_dispatcher(0), Instant::now());
+    while query_detection(&mut dispatcher, BlockId(0)) != Detection::Occupied {
+        sensors.run_for(Duration::from_millis(100)).unwrap();
+        assert!(
+            start.elapsed() < TIMEOUT,
+            "the other sensor does not report"
+        );
+    }
+
+    let [layout, longer_layout] = [BLOCK_COUNT, BLOCK_COUNT + 1].map(Layout::straight_line);
+    let change = (fixture.cluster.config).prepare_change(&layout, &longer_layout);
+    let mut dispatchers = [dispatcher, fixture.connect_dispatcher(1)];
+    for dispatcher in &mut dispatchers {
+        (dispatcher.propose_change(change.as_ref().unwrap(), TIMEOUT)).unwrap();
+    }
+    dispatchers[1].wait_for_change(TIMEOUT).unwrap();
+    sensors.set_state(BlockId(BLOCK_COUNT), Occupied).unwrap();
+    sensors.wait_until_acknowledged(TIMEOUT).unwrap();
+}
+
+/// Imposes a stop whose identifier has been used before, and returns the command that lifts it.
+fn impose_with_reused_identifier(fixture: &Fixture) -> Command {
+    let (id, mut owner) = (RestrictionId(7), fixture.connect_dispatcher(0));
+    let restriction = Restriction::StopAll;
+    let (impose, lift) = (Command::Impose { id, restriction }, Command::Lift { id });
+    for command in [&impose, &lift, &impose] {
+        let reply = owner.send_command(command, TIMEOUT).unwrap().reply;
+        assert!(
+            !matches!(reply, CommandReply::Refused(_)),
+            "reply={reply:?}"
+        );
+    }
+    lift
+}
+
+#[test]
+fn console_that_has_seen_a_reused_identifier_lifts_it_without_a_serial() {
+    let fixture = Fixture::new(2_000, 8_000);
+    let lift = impose_with_reused_identifier(&fixture);
+    let mut console = fixture.connect_dispatcher(0);
+    // Logical time must pass the creation.
+    for _ in 0..5 {
+        thread::sleep(Duration::from_millis(50));
+        let query = Command::ShowBlock { block: BlockId(0) };
+        console.send_command_once(&query, TIMEOUT).unwrap();
+    }
+    assert_eq!(
+        console.send_command(&lift, TIMEOUT).unwrap().reply,
+        CommandReply::Applied
+    );
+}
+
+/// Known issue: `journal/open-device-cases.md`.
+#[test]
+#[should_panic(expected = "a valid lift is refused")]
+fn new_console_lifts_a_reused_identifier_without_a_serial() {
+    let fixture = Fixture::new(2_000, 8_000);
+    // A pause of 3 s before the call would let one lift through.
+    for _ in 0..5 {
+        let lift = impose_with_reused_identifier(&fixture);
+        let called_us = vumara_client::read_monotonic_us();
+        let mut console = fixture.connect_dispatcher(0);
+        console.backdate_commands(Some(called_us));
+        let reply = console.send_command(&lift, TIMEOUT).unwrap().reply;
+        assert_eq!(reply, CommandReply::Applied, "a valid lift is refused");
+    }
 }

@@ -424,3 +424,26 @@ fn a_failed_write_of_a_link_is_repeated() {
     drop(store);
     assert_eq!(fs::read_dir(directory).unwrap().count(), 1);
 }
+
+#[test]
+fn links_count_from_an_address_that_another_replica_has_taken() {
+    let mut mock = MockCluster::new();
+    mock.client.add_group(ReplicaMask::of(get_replica(0)));
+    mock.client.handle_timeout(mock.now + 25 * MS);
+    let Some(vumara_client::Action::Connect(connection)) = mock.client.poll_action() else {
+        panic!("expected a connection attempt");
+    };
+    let mut other = connection;
+    other.replica = get_replica(1);
+    let mut bytes = encode_hello(mock.cluster.id, other);
+    bytes.extend(encode_link(&mock, 2, &[0, 1, 2], 1));
+    mock.now += 25 * MS;
+    mock.client.handle_bytes(mock.now, connection, &bytes);
+    let error = &mock.client.get_replica_statuses()[0].last_error;
+    assert!(matches!(error, Some(ConnectionError::WrongPeer { .. })));
+    assert!(!mock.client.get_output(connection).is_empty());
+    let links = [1, 2].map(|number| encode_link(&mock, number, &[0, 1, 2], number - 1));
+    mock.client
+        .handle_bytes(mock.now, connection, &links.concat());
+    assert_eq!(mock.client.get_cluster().configuration_number, 2);
+}

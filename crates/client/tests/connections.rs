@@ -480,3 +480,25 @@ fn slow_handshakes_after_a_pause_delay_no_later_attempt() {
     mock.run_for(400 * MS);
     assert!((3..7).all(|index| mock.connections.contains_key(&(group, index))));
 }
+
+#[test]
+fn handshake_behind_the_full_queues_of_a_thin_link_succeeds() {
+    let mut mock = MockCluster::new();
+    (mock.client).add_group(ReplicaMask::from_iter([get_replica(3)]));
+    let mut hellos = std::collections::VecDeque::new();
+    for _ in 0..3_205 {
+        mock.now += 10 * MS;
+        while let Some((_, connection)) = hellos.pop_front_if(|(due_us, _)| *due_us <= mock.now) {
+            let hello = encode_hello(mock.cluster.id, connection);
+            mock.client.handle_bytes(mock.now, connection, &hello);
+        }
+        mock.client.handle_timeout(mock.now);
+        while let Some(action) = mock.client.poll_action() {
+            if let Action::Connect(connection) = action {
+                // Two round trips through queues of 8 s.
+                hellos.push_back((mock.now + 32_000 * MS, connection));
+            }
+        }
+    }
+    assert_eq!(mock.client.get_replica_statuses()[3].connected_count, 2);
+}

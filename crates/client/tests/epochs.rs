@@ -422,6 +422,123 @@ fn many_groups_fetch_a_long_manifest_once() {
     assert!(statuses[1..].iter().all(|it| it.connected_count == 201));
 }
 
+/// Announces an epoch whose manifest has over 8 parts, which no replica serves by itself.
+fn announce_long_manifest() -> (MockCluster, Vec<u8>) {
+    let mut mock = MockCluster::new();
+    let mut config = create_config(&mock, NEW_EPOCH, 0);
+    config.inheritance.as_mut().unwrap().link_digests = vec![Digest::default(); 1000];
+    (mock.hello_epochs, mock.recovery_requests) = ([NEW_EPOCH; REPLICA_COUNT], Default::default());
+    (0..REPLICA_COUNT).for_each(|index| restart_replica(&mut mock, index));
+    (mock, sign_manifest(&config).encode())
+}
+
+/// Serves `encoding` at 32 kbit/s through one queue, and returns the seconds until its adoption. All
+/// connections are reset every `reset_interval_s`. The first `liar_count` replicas never end a part.
+fn measure_adoption_s(reset_interval_s: u64, liar_count: usize) -> (u64, u64) {
+    let (mut mock, encoding) = announce_long_manifest();
+    let mut packets = std::collections::VecDeque::new();
+    for step in 1..2_400 {
+        mock.run_for(250 * MS);
+        for index in 0..REPLICA_COUNT {
+            for request in std::mem::take(&mut mock.recovery_requests[index]) {
+                let (part, mut frame) = (
+                    RecoveryPart::from_statement(&encoding, request.offset),
+                    vec![],
+                );
+                part.unwrap().write_frame(&mut frame);
+                let connection = mock.connections[&(GroupId(0), index)];
+                let chunks = frame.chunks(1_000).filter(|_| index >= liar_count);
+                packets.extend(chunks.map(|it| (connection, it.to_vec())));
+            }
+        }
+        for index in 0..liar_count {
+            if mock.connections.contains_key(&(GroupId(0), index)) && step % 8 == 0 {
+                // The length of a frame that takes 2 s per byte.
+                mock.send_raw_bytes(index, &[0x1f]);
+            }
+        }
+        if let Some((connection, packet)) = packets.pop_front() {
+            mock.client.handle_bytes(mock.now, connection, &packet);
+        }
+        if mock.client.get_cluster().epoch == NEW_EPOCH {
+            return (step / 4, encoding.len() as u64 / 4_000);
+        } else if step % (4 * reset_interval_s) == 0 {
+            (0..REPLICA_COUNT).for_each(|index| restart_replica(&mut mock, index));
+            packets.clear();
+        }
+    }
+    panic!("no adoption with reset_interval_s={reset_interval_s} and liar_count={liar_count}");
+}
+
+#[test]
+fn a_thin_link_carries_a_long_manifest_at_most_three_times() {
+    for liar_count in 0..=2 {
+        let (adoption_s, copy_s) = measure_adoption_s(1_000, liar_count);
+        let max_s = (3 - liar_count as u64) * (copy_s + 3);
+        assert!(
+            adoption_s <= max_s,
+            "adoption_s={adoption_s}, max_s={max_s}"
+        );
+    }
+}
+
+#[test]
+fn a_long_manifest_arrives_despite_resets_or_six_liars() {
+    measure_adoption_s(10, 0);
+    measure_adoption_s(1_000, 6);
+}
+
+/// Known issue: `journal/open-device-cases.md`.
+#[test]
+#[should_panic(expected = "the former addresses are never tried")]
+fn an_intermediate_manifest_whose_addresses_are_gone_hides_no_later_one() {
+    let mut mock = MockCluster::new();
+    let mut intermediate = create_config(&mock, NEW_EPOCH, 0);
+    intermediate.moved_replicas = ReplicaId::all().collect();
+    let newest = sign_manifest(&create_config(&mock, NEW_EPOCH + 1, 0));
+    mock.behaviours.fill(Behaviour::Refusing);
+    push_statement(&mut mock, 0, &sign_manifest(&intermediate));
+    assert_eq!(mock.client.get_cluster().epoch, NEW_EPOCH);
+    mock.hello_epochs = [NEW_EPOCH + 1; REPLICA_COUNT];
+    mock.statements.fill(Some(newest));
+    for _ in 0..6_000 {
+        for replica in ReplicaId::all() {
+            mock.behaviours[replica.index()] = match mock.client.get_moved_address(replica) {
+                Some(_) => Behaviour::Refusing,
+                None => Behaviour::Responsive,
+            };
+        }
+        mock.run_for(20 * MS);
+    }
+    let epoch = mock.client.get_cluster().epoch;
+    assert_eq!(epoch, NEW_EPOCH + 1, "the former addresses are never tried");
+}
+
+/// Known issue: `journal/open-device-cases.md`.
+#[test]
+#[should_panic(expected = "the command is abandoned")]
+fn a_command_that_reached_no_replica_of_the_old_epoch_is_sent_to_the_new_one() {
+    let mut mock = MockCluster::new();
+    let keys = derive_keys(ROSTER.sensor_count + ROSTER.train_count, 0);
+    let dispatcher = mock.client.add_dispatcher(GroupId(0), keys).unwrap();
+    (mock.client).open_session(mock.now, DeviceHandle::Dispatcher(dispatcher));
+    mock.accept_last_open();
+    mock.behaviours.fill(Behaviour::Silent);
+    let command = Command::WithdrawOnSight { train: TrainId(0) };
+    (mock.client.send_command(mock.now, dispatcher, &command)).unwrap();
+    mock.run_for(0);
+    mock.behaviours.fill(Behaviour::Responsive);
+    let config = create_config(&mock, NEW_EPOCH, 0);
+    (mock.cluster, mock.hello_epochs) = (config.to_cluster(), [NEW_EPOCH; REPLICA_COUNT]);
+    mock.statements.fill(Some(sign_manifest(&config)));
+    mock.run_for(2_000 * MS);
+    assert_eq!(mock.client.get_cluster().epoch, NEW_EPOCH);
+    assert!(
+        mock.client.has_pending_command(dispatcher),
+        "the command is abandoned"
+    );
+}
+
 fn store_manifest(directory: &Path) {
     let mut mock = MockCluster::new();
     let mut store = LinkStore::open(directory, &mut mock.client).unwrap();

@@ -259,15 +259,20 @@ fn reports_that_a_short_stall_dropped_are_sent_to_all_replicas_when_it_ends() {
     mock.run_for(100 * MS);
     mock.behaviours[..6].fill(Behaviour::Backlogged);
     report_all(&mut mock, &sensors[..300], SensorState::Clear);
-    mock.run_for(200 * MS);
+    mock.run_for(320 * MS);
     let reports = report_all(&mut mock, &sensors[300..], SensorState::Clear);
     assert!(mock.inputs[0].is_empty());
     mock.behaviours.fill(Behaviour::Responsive);
     (0..6).for_each(|index| mock.send_receipts(index));
-    mock.run_for(500 * MS);
-    for received in &mock.inputs[..6] {
-        assert_eq!(count_copies(&reports, received), 1);
+    for (duration_ms, expected_count) in [(500, 1), (1_500, 0)] {
+        collect_inputs(&mut mock, duration_ms);
+        for received in &mock.inputs {
+            assert_eq!(count_copies(&reports, received), expected_count);
+        }
+        // The replicas have these copies, so their receipts must not show them as lost.
+        mock.delays_ms = [2_000; 7];
     }
+    assert_eq!(mock.connect_counts, [1; 7]);
 }
 
 #[test]

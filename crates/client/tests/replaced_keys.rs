@@ -58,8 +58,14 @@ fn unanswered_command_is_not_repeated_under_the_next_keys() {
 
 #[test]
 fn rotation_continues_only_the_session_of_this_process() {
-    // The current session of generation 1, and whether the open continues one.
-    for (generation, stated_session, expected) in [(1, 0, true), (1, 1, false), (0, 1, false)] {
+    // The new generation, its current session, and whether the open continues one.
+    for (generation, stated_session, expected) in [
+        (1, 0, true),
+        (8, 0, true),
+        (1, 1, false),
+        (8, 1, false),
+        (0, 1, false),
+    ] {
         let mut mock = MockCluster::new();
         let handle = DeviceHandle::Train(mock.add_train(0));
         let keys = derive_keys(ROSTER.sensor_count, generation);

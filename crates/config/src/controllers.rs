@@ -1,7 +1,7 @@
 //! The switch controllers of a cluster file and its changes.
 
 use vumara_authority::{BlockId, Controllers, DispatcherId, Layout};
-use vumara_change::{Change, list_blocks_without_controller};
+use vumara_change::{Change, MAX_ADDED_DEVICE_COUNT, list_blocks_without_controller};
 use vumara_protocol::{DeviceClass, DeviceId};
 
 use crate::{ClusterConfig, ConfigError};
@@ -47,23 +47,40 @@ impl ClusterConfig {
 
     /// Adds to `change` a controller for each block that has switches after it, and no controller.
     /// `layout` is this configuration's. Call it after all other dispatchers and guests are added.
+    ///
+    /// Returns how many blocks exceed the limit of one change, and are left for the next.
     pub fn add_missing_controllers(
         &self,
         layout: &Layout,
         change: &mut Change,
-    ) -> Result<(), ConfigError> {
+    ) -> Result<usize, ConfigError> {
         if self.published_changes().iter().any(|it| it.roles.is_none()) {
             let message = "changes.bin lacks the roles of a change: run `vumara change sync`";
             return Err(ConfigError::new(&self.path, message));
         }
         let next_layout = (layout.apply_changes([&change.layout]))
             .map_err(|error| ConfigError::new(&self.path, error))?;
-        let blocks =
+        let mut blocks =
             list_blocks_without_controller(&self.to_authority_configuration(next_layout.into()));
         let [.., dispatcher_count] = &mut change.amendment.device_counts;
+        let added_count = dispatcher_count.saturating_sub(self.roster.dispatcher_count);
+        let missing_count = blocks.len();
+        blocks.truncate(MAX_ADDED_DEVICE_COUNT.saturating_sub(added_count) as usize);
+        let remaining_count = missing_count - blocks.len();
+        if remaining_count > 0 && (self.controls_switches || change.roles.starts_switch_control) {
+            let advice = match self.controls_switches {
+                true => "divide the change",
+                false => "add them first, with `vumara change prepare --add-controllers`",
+            };
+            let message = format!(
+                "switch control needs controller_count={missing_count} more, and this change can add {}: {advice}",
+                blocks.len()
+            );
+            return Err(ConfigError::new(&self.path, message));
+        }
         *dispatcher_count = dispatcher_count.saturating_add(blocks.len() as u32);
         change.roles.controller_blocks = blocks;
-        Ok(())
+        Ok(remaining_count)
     }
 
     pub(crate) fn validate_controller_blocks(&self) -> Result<(), String> {
@@ -73,7 +90,8 @@ impl ClusterConfig {
         if blocks.len() > max_count {
             let count = blocks.len();
             return Err(format!(
-                "controller_blocks has {count} entries, expected at most {max_count}"
+                "controller_blocks has {count} entries, expected at most {max_count}: create the \
+                 cluster without switch control, and start that by changes"
             ));
         } else if !blocks.is_sorted_by(|a, b| a < b) || blocks.iter().any(|it| it.0 >= sensor_count)
         {

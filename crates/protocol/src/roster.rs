@@ -141,6 +141,16 @@ impl DeviceRoster {
             .then(|| DeviceClass::ALL[class](initial[class] + added_index))
     }
 
+    /// Like [`Self::classify_device`], also for an identifier that a change may add.
+    pub fn predict_device_class(&self, device: DeviceId) -> Option<DeviceClass> {
+        let Some(offset) = device.0.checked_sub(self.initial_device_count()) else {
+            return self.classify_device(device);
+        };
+        let (class, added_index) = ((offset % CLASS_COUNT) as usize, offset / CLASS_COUNT);
+        (device.0 < Self::MAX_DEVICE_COUNT)
+            .then(|| DeviceClass::ALL[class](self.initial_counts()[class] + added_index))
+    }
+
     /// The inverse of [`Self::classify_device`]. Returns `None` for an index outside its class.
     #[inline]
     pub fn get_device_id(&self, class: DeviceClass) -> Option<DeviceId> {

@@ -157,7 +157,13 @@ pub fn run(config: &ClusterConfig, arguments: Arguments) -> Result<()> {
         || arguments.control_switches
         || (config.controls_switches && change.has_layout_change())
     {
-        config.add_missing_controllers(&layout, &mut change)?;
+        let remaining_count = config.add_missing_controllers(&layout, &mut change)?;
+        if remaining_count > 0 {
+            print_diagnostic!(
+                "warning: {remaining_count} blocks exceed the limit of one change. Confirm this one, and \
+                 repeat --add-controllers"
+            );
+        }
     }
     ensure!(
         change != unchanged,

@@ -36,6 +36,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     // No key file may exist whose secret later issues would omit.
     provisioning.save_keys()?;
     write_toml(&arguments.output, Visibility::Secret, &keys)?;
+    print_diagnostic!(
+        "note: a client before version 0.4.0 gets no answer from a replica with a new key, so upgrade all clients first"
+    );
     Ok(writeln!(
         get_stdout(),
         "Wrote {}: public_key={}",

@@ -90,8 +90,12 @@ fn fetch_summary(mut config: ClusterConfig, timeout: Duration) -> ClusterSummary
 /// have moved a replica or replaced its key. Returns whether there were any.
 fn follow_links(config: &mut ClusterConfig, summary: &ClusterSummary) -> bool {
     let known_number = config.number();
+    // All replicas may have moved to each other's addresses.
+    let has_no_status = summary.replicas.iter().all(|it| it.status.is_none());
     for replica in &summary.replicas {
-        if (replica.status.as_ref()).is_some_and(|it| it.configuration_number > config.number()) {
+        if has_no_status
+            || (replica.status.as_ref()).is_some_and(|it| it.configuration_number > config.number())
+        {
             fetch_links_from(replica.replica, config);
         }
     }

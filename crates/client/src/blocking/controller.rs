@@ -5,7 +5,7 @@ use std::time::Duration;
 use vumara_authority::{BlockId, Encoding, SwitchDetection, SwitchPosition, SwitchReply};
 use vumara_protocol::{Answer, DeviceId, DeviceKeys, Outcome};
 
-use super::{ClientError, Driver, ROSTER_TIMEOUT, ServiceConfig, check_session, compute_deadline};
+use super::{ClientError, Driver, ServiceConfig, check_session, compute_deadline};
 use crate::{ControllerHandle, DeviceHandle, Event, Micros, UsageError, read_monotonic_us};
 
 /// The time between two readings of a block's switches.
@@ -69,17 +69,18 @@ pub struct ControllerClient {
 impl ControllerClient {
     /// Creates the controllers that `keys` belong to. Each learns its block when its session opens.
     ///
-    /// For a controller that `config` lacks, it waits up to 10 s for the change that added it.
+    /// If `config` lacks all of them, it waits up to 10 s for the change that added one.
     pub fn new(
         config: &ServiceConfig,
         keys: impl IntoIterator<Item = DeviceKeys>,
     ) -> Result<Self, ClientError> {
         let mut driver = Driver::new(config, &config.layout_digest)?;
         driver.client.confirm_layout();
+        let keys = Vec::from_iter(keys);
+        driver.wait_for_any_device(&keys, "controller")?;
         let mut controllers = Vec::new();
         for keys in keys {
             let device = keys.device;
-            driver.wait_for_roster(device, ROSTER_TIMEOUT)?;
             let handle = driver.client.add_controller(driver.group, keys)?;
             (driver.client).open_session(read_monotonic_us(), DeviceHandle::Controller(handle));
             controllers.push(ControllerState {

@@ -29,6 +29,14 @@ fn may_lack_reports(reply: &CommandReply) -> bool {
     }
 }
 
+fn is_refusal_of_rule_24(reply: &CommandReply) -> bool {
+    use CommandRefusal::{NoRemoval, UnknownClosure, UnknownRestriction};
+    matches!(
+        reply,
+        CommandReply::Refused(UnknownRestriction | UnknownClosure | NoRemoval)
+    )
+}
+
 /// One dispatcher on its own connections.
 ///
 /// A new client's warm-up lasts `report_interval_ms` plus up to a quarter of `report_max_age_ms`, 4
@@ -72,7 +80,8 @@ impl DispatcherClient {
     /// Sends `command` and waits for its reply. After a timeout the command may still take effect,
     /// and no other can be sent until [`Self::resume_command`] has returned its reply. After
     /// [`ClientError::Recovered`] there is none. A restriction that a recovery abandons during this
-    /// call is imposed in the new epoch.
+    /// call is imposed in the new epoch. A command without a serial that is refused for its wait
+    /// (rule 24) is sent again with the height that the client had at the call.
     ///
     /// While the client [is warming up](crate::Client::is_warming_up), a query that shows a block as
     /// `Unknown`, or a closure as not in force, is repeated until the sensors have had time to report.
@@ -145,6 +154,13 @@ impl DispatcherClient {
                     // The abandoned command may be the cause.
                     CommandReply::Refused(CommandRefusal::IdentifierInUse) => Err(error),
                     _ => Ok(answer),
+                }
+            }
+            (Ok(answer), _) if is_refusal_of_rule_24(&answer.reply) => {
+                let (now, client) = (read_monotonic_us(), &mut self.driver.client);
+                match client.repeat_refused_command(now, self.dispatcher, command) {
+                    Some(ticket) => self.wait_for_reply(ticket, compute_deadline(timeout), timeout),
+                    None => Ok(answer),
                 }
             }
             (result, _) => result,

@@ -18,7 +18,8 @@ use std::time::Duration;
 use vumara_authority::{BlockId, DecodeError, Encoding, Parameters};
 use vumara_config::{ClusterConfig, ConfigError};
 use vumara_protocol::{
-    AnswerCertificate, Cluster, DeviceId, MATCH_QUORUM, Outcome, REPLICA_COUNT, ReplicaMask,
+    AnswerCertificate, Cluster, DeviceId, DeviceKeys, MATCH_QUORUM, Outcome, REPLICA_COUNT,
+    ReplicaMask,
 };
 
 pub use self::controller::{ControllerClient, SwitchDriver, SwitchState};
@@ -256,6 +257,27 @@ impl Driver {
                 break;
             }
             self.run_once(deadline)?;
+        }
+        Ok(())
+    }
+
+    /// Waits until the roster has one of a gateway's devices. The others open their sessions once it has
+    /// them too, since a recovery may have lost the change that added one.
+    fn wait_for_any_device(
+        &mut self,
+        keys: &[DeviceKeys],
+        class: &'static str,
+    ) -> Result<(), ClientError> {
+        let is_listed = |client: &Client, device| {
+            (client.get_cluster().roster.classify_device(device)).is_some()
+        };
+        if !keys.iter().any(|it| is_listed(&self.client, it.device))
+            && let Some(device) = keys.iter().map(|it| it.device).min()
+        {
+            self.wait_for_roster(device, ROSTER_TIMEOUT)?;
+            if !is_listed(&self.client, device) {
+                return Err(UsageError::WrongClass(device, class).into());
+            }
         }
         Ok(())
     }

@@ -5,17 +5,16 @@ use std::io;
 use std::time::Duration;
 
 use vumara_authority::{BlockId, SensorState};
-use vumara_protocol::{DeviceClass, DeviceId, DeviceKeys, DeviceRoster, Outcome};
+use vumara_protocol::{DeviceClass, DeviceId, DeviceKeys, Outcome};
 
 use super::renewal_delay::RenewalDelay;
 use super::report_schedule::ReportSchedule;
 use crate::{
-    DeviceHandle, Event, Micros, SensorHandle, SessionStatus, UsageError, read_monotonic_us,
+    Client, DeviceHandle, Event, Micros, SensorHandle, SessionStatus, UsageError, read_monotonic_us,
 };
 
 use super::{
-    ClientError, Driver, ROSTER_TIMEOUT, ServiceConfig, check_session, compute_deadline,
-    create_timeout_error,
+    ClientError, Driver, ServiceConfig, check_session, compute_deadline, create_timeout_error,
 };
 
 /// Sensors that share one set of connections. Each repeats its state every `report_interval_ms`,
@@ -27,9 +26,7 @@ use super::{
 /// other sensors keep reporting.
 pub struct SensorClient {
     driver: Driver,
-    /// Has every sensor of `handles`. The client's roster can shrink in a recovery.
-    roster: DeviceRoster,
-    handles: BTreeMap<DeviceId, SensorHandle>,
+    handles: BTreeMap<BlockId, (DeviceId, SensorHandle)>,
     schedule: ReportSchedule,
     /// The sensors with a change of state, or any state other than `Clear`, that has neither
     /// executed nor been abandoned since it was set.
@@ -47,23 +44,34 @@ pub struct SensorClient {
     renewal_delay: RenewalDelay,
 }
 
+fn find_block(client: &Client, device: DeviceId) -> Option<BlockId> {
+    match client.get_cluster().roster.predict_device_class(device)? {
+        DeviceClass::Sensor(block) => Some(BlockId(block)),
+        _ => None,
+    }
+}
+
 impl SensorClient {
     /// Creates the sensors that `keys` belong to. Each opens its session with its first state.
     ///
-    /// For a sensor that `config` lacks, it waits up to 10 s for the change that added it.
+    /// If `config` lacks all of them, it waits up to 10 s for the change that added one. A sensor that
+    /// the cluster lacks gets no session, like a fenced one.
     pub fn new(
         config: &ServiceConfig,
         keys: impl IntoIterator<Item = DeviceKeys>,
     ) -> Result<Self, ClientError> {
         let mut driver = Driver::new(config, &config.layout_digest)?;
         driver.client.confirm_layout();
+        let keys = Vec::from_iter(keys);
+        driver.wait_for_any_device(&keys, "sensor")?;
         let mut handles = BTreeMap::new();
         for keys in keys {
-            driver.wait_for_roster(keys.device, ROSTER_TIMEOUT)?;
-            handles.insert(keys.device, driver.client.add_sensor(driver.group, keys)?);
+            let (device, client) = (keys.device, &mut driver.client);
+            let block =
+                find_block(client, device).ok_or(UsageError::WrongClass(device, "sensor"))?;
+            handles.insert(block, (device, client.add_sensor(driver.group, keys)?));
         }
         Ok(Self {
-            roster: driver.client.get_cluster().roster,
             driver,
             handles,
             schedule: ReportSchedule::default(),
@@ -93,9 +101,8 @@ impl SensorClient {
     pub fn set_state(&mut self, block: BlockId, state: SensorState) -> Result<(), ClientError> {
         let (now, interval_us) = (read_monotonic_us(), self.get_report_interval_us());
         let client = &mut self.driver.client;
-        let device = self.roster.get_device_id(DeviceClass::Sensor(block.0));
-        let (&device, &sensor) = (device.and_then(|device| self.handles.get_key_value(&device)))
-            .ok_or(ClientError::UnknownBlock(block))?;
+        let &(device, sensor) =
+            (self.handles.get(&block)).ok_or(ClientError::UnknownBlock(block))?;
         let is_changed = self.reopened.remove(&sensor)
             || self.schedule.get_state(sensor) != Some(state)
             || client.needs_observation(sensor);
@@ -118,7 +125,9 @@ impl SensorClient {
     /// as a change.
     pub fn replace_keys(&mut self, keys: DeviceKeys) -> Result<(), ClientError> {
         let device = keys.device;
-        let &sensor = (self.handles.get(&device)).ok_or(UsageError::WrongDevice(device))?;
+        let block = find_block(&self.driver.client, device);
+        let &(_, sensor) =
+            (block.and_then(|it| self.handles.get(&it))).ok_or(UsageError::WrongDevice(device))?;
         (self.driver.client).replace_keys(
             read_monotonic_us(),
             DeviceHandle::Sensor(sensor),

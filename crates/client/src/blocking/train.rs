@@ -6,7 +6,7 @@ use vumara_authority::{BlockId, HeldBlock, Layout, Request, SegmentId, TrainRepl
 use vumara_change::Link;
 use vumara_protocol::DeviceKeys;
 
-use crate::position::{is_facing_path, list_occupied_segments};
+use crate::position::{is_facing_path, list_occupied_segments, may_hide_overrun};
 use crate::{DeviceHandle, TrainHandle, read_monotonic_us};
 
 use super::{Certified, ClientError, Driver, ServiceConfig, compute_deadline};
@@ -112,10 +112,22 @@ impl TrainClient {
     }
 
     /// Like [`Self::get_permitted_path`]. `is_occupying` is asked only about the newest request's path,
-    /// and about the segments that adjoin the train in the layout of [`Self::connect`].
-    #[deprecated = "it misses an overrun into a block that a change has added: use get_permitted_path"]
+    /// and about the segments that adjoin the train in the layout of [`Self::connect`]. If that lacks
+    /// a block of the cluster, a train that has reached its last permitted block gets none.
+    #[deprecated = "after a layout change it stops the train up to one block early: use get_permitted_path"]
     pub fn get_permitted_blocks(&self, is_occupying: impl Fn(SegmentId) -> bool) -> &[HeldBlock] {
-        self.get_permitted_path(&self.list_occupied_segments(&self.layout, is_occupying))
+        let occupied = self.list_occupied_segments(&self.layout, is_occupying);
+        let permitted = self.get_permitted_path(&occupied);
+        let block_count = self.driver.client.get_cluster().roster.sensor_count;
+        let is_outdated = self.layout.block_count() < block_count;
+        match may_hide_overrun(
+            is_outdated,
+            permitted.last().map(|it| it.segment),
+            &occupied,
+        ) {
+            true => &[],
+            false => permitted,
+        }
     }
 
     /// Returns [`Client::get_permitted_distance_m`](crate::Client::get_permitted_distance_m) at the current time.

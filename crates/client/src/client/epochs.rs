@@ -5,9 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use vumara_config::ClusterConfig;
-use vumara_protocol::frame::{
-    AssemblyStep, Hello, PROTOCOL_VERSION, RecoveryPart, RecoveryRequest, ReplicaFrame,
-};
+use vumara_protocol::frame::{Hello, PROTOCOL_VERSION, RecoveryPart, ReplicaFrame};
 use vumara_protocol::{Cluster, ReplicaId, SignedStatement, StatementError, get_layout_tag};
 
 use super::Client;
@@ -43,43 +41,49 @@ impl Client {
     }
 
     /// Asks for the next statement. The replica responds once there is one.
-    pub(super) fn request_statement(&mut self, connection: ConnectionId) {
+    pub(super) fn request_statement(&mut self, now: Micros, connection: ConnectionId) {
         if let Some(state) = self.cluster.to_recovery_state() {
-            (self.outbox.connections)
-                .write_recovery_request(connection, RecoveryRequest::new(&state));
+            (self.outbox.connections).request_statement(now, connection, &state);
         }
     }
 
     /// Returns whether `hello` announces a later epoch, and if so asks for its manifest. A recovery
     /// can give the address to another replica.
-    pub(super) fn await_later_epoch(&mut self, connection: ConnectionId, hello: &Hello) -> bool {
+    pub(super) fn await_later_epoch(
+        &mut self,
+        now: Micros,
+        connection: ConnectionId,
+        hello: &Hello,
+    ) -> bool {
         let is_later = (hello.version, hello.cluster_id) == (PROTOCOL_VERSION, self.cluster.id)
             && hello.epoch > self.cluster.epoch
             && self.cluster.recovery_keys.is_some();
         if is_later {
             (self.outbox.connections).record_announced_epoch(connection, hello.epoch);
-            self.request_statement(connection);
+            self.request_statement(now, connection);
         }
         is_later
     }
 
-    /// Processes the complete frames of a connection that has announced a later epoch, and returns
-    /// the rest. Only statements count on it.
+    /// Processes the complete frames of a connection that has announced a later epoch or another
+    /// replica, and returns the rest. Only statements and the links of the client's epoch count on it.
     pub(super) fn handle_statement_frames(
         &mut self,
         now: Micros,
         connection: ConnectionId,
         mut bytes: &[u8],
     ) -> Result<Vec<u8>, ConnectionError> {
-        while self
-            .outbox
-            .connections
-            .find_announced_epoch(connection)
-            .is_some()
+        while let Some(epoch) = self.outbox.connections.find_announced_epoch(connection)
             && let Some(frame) = ReplicaFrame::parse(&mut bytes)?
         {
-            if let ReplicaFrame::RecoveryPart(part) = frame {
-                self.handle_recovery_part(now, connection, &part)?;
+            match frame {
+                ReplicaFrame::RecoveryPart(part) => {
+                    self.handle_recovery_part(now, connection, &part)?
+                }
+                ReplicaFrame::Link(link) if epoch == self.cluster.epoch => {
+                    self.handle_link(now, connection, &link)?
+                }
+                _ => {}
             }
         }
         Ok(bytes.to_vec())
@@ -93,19 +97,13 @@ impl Client {
     ) -> Result<(), ConnectionError> {
         let state = (self.cluster.to_recovery_state()).ok_or(ConnectionError::UnexpectedFrame)?;
         let connections = &mut self.outbox.connections;
-        let Some(assembler) = connections.find_assembler(now, connection, part) else {
+        let Some(signed) = connections.add_statement_part(now, connection, &state, part)? else {
             return Ok(());
         };
-        match assembler.add_part(&state, part)? {
-            AssemblyStep::Request(request) => {
-                connections.write_recovery_request(connection, request)
-            }
-            AssemblyStep::Complete(signed) => match self.adopt_statement(now, signed) {
-                Ok(()) | Err(StatementError::NotNext { .. }) => {}
-                Err(error) => return Err(error.into()),
-            },
+        match self.adopt_statement(now, signed) {
+            Ok(()) | Err(StatementError::NotNext { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
         }
-        Ok(())
     }
 
     /// Verifies `signed` under the client's recovery keys, and adopts its keys or its epoch: see
@@ -126,7 +124,7 @@ impl Client {
             ..Cluster::clone(&self.cluster)
         });
         self.statements.push(signed);
-        (self.outbox.connections).repeat_recovery_requests(RecoveryRequest::new(&next));
+        (self.outbox.connections).repeat_recovery_requests(now, &next);
         Ok(())
     }
 

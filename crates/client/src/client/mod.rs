@@ -213,7 +213,7 @@ impl Client {
         self.outbox.connections.add_group(replicas)
     }
 
-    /// Adds a sensor that uses the connections of `group`.
+    /// Adds a sensor that uses the connections of `group`. It gets no session while the cluster lacks it.
     pub fn add_sensor(
         &mut self,
         group: GroupId,
@@ -274,7 +274,13 @@ impl Client {
         handle: DeviceHandle,
     ) -> Result<(), UsageError> {
         use {DeviceClass as Class, DeviceHandle as Handle};
-        match (handle, self.cluster.roster.classify_device(device)) {
+        let roster = &self.cluster.roster;
+        let class = match handle {
+            // A recovery may have lost the change that added it, and its repetition needs the device.
+            Handle::Sensor(_) | Handle::Controller(_) => roster.predict_device_class(device),
+            _ => roster.classify_device(device),
+        };
+        match (handle, class) {
             (Handle::Sensor(_), Some(Class::Sensor(_)))
             | (Handle::Train(_), Some(Class::Train(_)))
             | (Handle::Dispatcher(_) | Handle::Controller(_), Some(Class::Dispatcher(_))) => {}
@@ -478,6 +484,20 @@ impl Client {
             ));
         }
         Ok(dispatcher.send_command(now, called_us, payload, &mut self.outbox))
+    }
+
+    /// Calls [`SignedDevice::repeat_command`] for the `command` that has just been refused.
+    pub(crate) fn repeat_refused_command(
+        &mut self,
+        now: Micros,
+        dispatcher: DispatcherHandle,
+        command: &Command,
+    ) -> Option<Ticket> {
+        self.dispatchers[dispatcher.0 as usize].repeat_command(
+            now,
+            command.encode(),
+            &mut self.outbox,
+        )
     }
 
     /// Returns the last reply that `train` accepted. It is no permission to move.

@@ -300,7 +300,7 @@ impl Client {
         connection: ConnectionId,
         hello: Hello,
     ) -> Result<bool, ConnectionError> {
-        if self.await_later_epoch(connection, &hello) {
+        if self.await_later_epoch(now, connection, &hello) {
             return Ok(false);
         }
         let Hello {
@@ -317,12 +317,20 @@ impl Client {
             connection.replica,
         );
         if (version, cluster_id, epoch, replica) != expected {
-            return Err(ConnectionError::WrongPeer {
+            let error = ConnectionError::WrongPeer {
                 replica,
                 cluster_id,
                 epoch,
                 version,
-            });
+            };
+            if (version, cluster_id, epoch, connection.replica) != expected {
+                return Err(error);
+            }
+            // Another replica may have moved to this address, which its links then show.
+            self.outbox
+                .connections
+                .record_other_replica(connection, epoch, error);
+            return Ok(false);
         }
         let connections = &mut self.outbox.connections;
         if connections.is_suspended(connection.group) {
@@ -331,7 +339,7 @@ impl Client {
             return Ok(false);
         }
         connections.complete_handshake(now, connection, challenge);
-        self.request_statement(connection);
+        self.request_statement(now, connection);
         self.resend_on_connection(now, connection, &Priority::ALL);
         self.record_new_connection(now, connection);
         Ok(true)

@@ -13,6 +13,7 @@ mod seals;
 mod sending;
 mod stream;
 mod suspension;
+mod transfers;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -21,7 +22,6 @@ use std::sync::atomic::AtomicU32;
 use vumara_protocol::{Challenge, Cluster, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
 use self::dialer::Dialer;
-use self::epochs::Assembly;
 use self::flow::Stalls;
 use self::holding::Holds;
 use self::keys::KeyRequests;
@@ -29,6 +29,7 @@ pub(crate) use self::keys::SessionKeys;
 use self::seals::NonceSource;
 use self::sending::{MIN_GATEWAY_DEVICE_COUNT, StagedInputs};
 use self::stream::{Liveness, Stream};
+use self::transfers::Transfers;
 use crate::endpoint::SLOTS_PER_CHANNEL;
 use crate::monitor::Monitor;
 use crate::timing::*;
@@ -41,6 +42,8 @@ const BASE_OUTPUT_LIMIT_BYTES: usize = 16 << 10;
 const MAX_ATTEMPT_RANK: u32 = 4;
 /// The rank of one attempt that the replica has accepted, so that no other replaces it.
 const ACCEPTED_RANK: u32 = MAX_ATTEMPT_RANK + 1;
+/// That of one attempt which would have [`MAX_ATTEMPT_RANK`]. Both last [`MAX_HANDSHAKE_US`].
+const LONG_RANK: u32 = ACCEPTED_RANK + 1;
 /// The longest frame that a replica can send.
 const MAX_GROUP_FRAME_BYTES: usize = 2 + u16::MAX as usize;
 /// The longest frame that a connection without devices can receive: a part of a statement.
@@ -134,7 +137,7 @@ pub(crate) struct Connections {
     /// The epoch in which the client would restart. The thread that stores a manifest raises it.
     pub(crate) stored_epoch: Arc<AtomicU32>,
     next_epoch_check: Option<(Micros, ReplicaId)>,
-    assemblies: [Option<Assembly>; REPLICA_COUNT],
+    transfers: Transfers,
     /// The channels whose connection has ended or whose votes have expired,
     /// until the client has discarded their votes.
     pub(crate) lost_connections: Vec<ChannelId>,
@@ -262,6 +265,7 @@ impl Connections {
             channel.sample = Some((now - attempt.started_us, now));
             watch_channel(&mut self.watched, &mut channel.is_watched, id);
         }
+        self.transfers.record_bytes(now, connection);
         let stream = self.find_stream(connection)?;
         let liveness = std::mem::replace(&mut stream.liveness, Liveness::Confirmed);
         let state = ReadState {
@@ -446,7 +450,8 @@ impl Connections {
         let id = (connection.group, connection.replica);
         if let Some(attempt) = self.take_attempt(connection) {
             self.actions.push_back(Action::Close(connection));
-            if self.get_channel(id).attempts.is_empty() {
+            let is_stale = |it: &Attempt| now >= it.started_us + CLOSE_TIMEOUT_US;
+            if self.get_channel(id).attempts.iter().all(is_stale) {
                 let interval_us = PROBE_INTERVAL_US + 2 * self.get_round_trip(id.0);
                 self.schedule_attempt(id, Some(now.max(attempt.started_us + interval_us)));
             }
@@ -483,7 +488,9 @@ impl Connections {
         if let Some(stream) = self.get_channel(id).stream.take() {
             self.groups[id.0.0 as usize].staged.recipients.remove(id.1);
             self.lost_connections.push(id);
-            (self.actions).push_back(Action::Close(create_id(id, stream.attempt)));
+            let connection = create_id(id, stream.attempt);
+            self.transfers.detach_connection(connection);
+            self.actions.push_back(Action::Close(connection));
         }
     }
 
@@ -513,7 +520,10 @@ impl Connections {
 
     fn start_attempt(&mut self, now: Micros, id: ChannelId) {
         let channel = self.get_channel(id);
-        let rank = channel.dial_count.trailing_zeros().min(MAX_ATTEMPT_RANK);
+        let mut rank = channel.dial_count.trailing_zeros().min(MAX_ATTEMPT_RANK);
+        if rank == MAX_ATTEMPT_RANK && channel.attempts.iter().all(|it| it.rank != LONG_RANK) {
+            rank = LONG_RANK;
+        }
         channel.dial_count = channel.dial_count.wrapping_add(1);
         if self.close_attempts(id, |attempt| attempt.rank == rank) {
             (self.monitor).record_failure(id.1, false, ConnectionError::Timeout);
@@ -568,6 +578,7 @@ impl Connections {
                 let mut watched = std::mem::take(&mut self.watched);
                 watched.retain(|&id| self.check_channel(now, id));
                 self.watched = watched;
+                self.start_transfers(now);
             }
         }
         for replica in ReplicaId::all() {
@@ -586,7 +597,11 @@ impl Connections {
     fn check_channel(&mut self, now: Micros, id: ChannelId) -> bool {
         let round_trip_us = self.get_round_trip(id.0);
         let close_timeout_us = CLOSE_TIMEOUT_US + 2 * round_trip_us;
-        if self.close_attempts(id, |attempt| now >= attempt.started_us + close_timeout_us) {
+        let is_expired = |attempt: &mut Attempt| match attempt.rank {
+            ACCEPTED_RANK | LONG_RANK => now >= attempt.started_us + MAX_HANDSHAKE_US,
+            _ => now >= attempt.started_us + close_timeout_us,
+        };
+        if self.close_attempts(id, is_expired) {
             (self.monitor).record_failure(id.1, false, ConnectionError::Timeout);
         }
         let group = &mut self.groups[id.0.0 as usize];
@@ -601,14 +616,17 @@ impl Connections {
             self.replace_connection(now, connection, ConnectionError::Moved);
             return true;
         }
+        let transfer_deadline_us =
+            (self.transfers).find_deadline(connection, stream.is_transferring(), close_timeout_us);
         if let Some(epoch) = stream.announced_epoch {
-            let timeout_us = match stream.is_transferring() {
-                true => TRANSFER_TIMEOUT_US,
-                false => close_timeout_us,
-            };
-            if now >= stream.last_part_us.unwrap_or(stream.opened_us) + timeout_us {
-                self.replace_connection(now, connection, ConnectionError::UnprovenEpoch { epoch });
+            if now >= transfer_deadline_us.unwrap_or(stream.opened_us + close_timeout_us) {
+                let error =
+                    (stream.hello_error.take()).unwrap_or(ConnectionError::UnprovenEpoch { epoch });
+                self.replace_connection(now, connection, error);
             }
+            return true;
+        } else if transfer_deadline_us.is_some_and(|end_us| now >= end_us) {
+            self.replace_connection(now, connection, ConnectionError::Timeout);
             return true;
         }
         stream.flow.update_backlog(now, self.stalls);
@@ -622,10 +640,17 @@ impl Connections {
                 return true;
             }
             Liveness::Confirmed => {
-                channel.is_watched = stream.closes_at_us.is_some() || stream.flow.needs_receipt()
+                channel.is_watched = stream.closes_at_us.is_some()
+                    || transfer_deadline_us.is_some()
+                    || stream.flow.needs_receipt()
             }
             Liveness::Awaiting { since_us } if now >= since_us + OVERDUE_US + round_trip_us => {
                 (stream.liveness, is_request_due) = (Liveness::Requested { since_us: now }, true);
+            }
+            // A busy connection is asked early, which must not shorten the stall that it outlasts.
+            Liveness::Awaiting { since_us } if is_request_due => {
+                let since_us = since_us + OVERDUE_US + round_trip_us;
+                stream.liveness = Liveness::Requested { since_us };
             }
             Liveness::Requested { since_us } if now >= since_us + timeout_us => {
                 if stream.is_transferring() {

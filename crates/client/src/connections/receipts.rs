@@ -24,8 +24,11 @@ impl Group {
     pub(super) fn update_round_trip(&mut self, now: Micros) {
         let round_trip_us = find_third_lowest(self.channels.iter().filter_map(|channel| {
             let (sample_us, sampled_us) = channel.sample?;
-            (channel.get_usable_stream().is_some() || now < sampled_us + CLOSE_TIMEOUT_US)
-                .then_some(sample_us)
+            let is_working = (channel.stream.as_ref()).is_some_and(|it| {
+                it.get_usable_challenge().is_some()
+                    || (it.announced_epoch.is_some() && it.has_sent_part)
+            });
+            (is_working || now < sampled_us + CLOSE_TIMEOUT_US).then_some(sample_us)
         }));
         let limit_us = (self.channels.iter().filter_map(|channel| channel.sample))
             .filter(|(_, sampled_us)| now < sampled_us + CLOSE_TIMEOUT_US)

@@ -5,8 +5,8 @@ use vumara_protocol::frame::MAX_GROUP_LENGTH;
 
 use super::flow::Flow;
 use super::seals::SealState;
-use crate::Micros;
 use crate::rate_limit::RateLimit;
+use crate::{ConnectionError, Micros};
 
 /// A correct replica also answers the earlier inputs of a device that did not arrive here.
 const ANSWERS_PER_INPUT: usize = 4;
@@ -36,10 +36,12 @@ pub(super) struct Stream {
     pub(super) usable_since_us: Micros,
     /// `None` until the replica's first frame is complete.
     pub(super) challenge: Option<Challenge>,
-    /// Present instead of `challenge` if that frame has a later epoch.
+    /// Present instead of `challenge` if that frame has a later epoch, or another replica.
     pub(super) announced_epoch: Option<u32>,
-    /// When the last part of a statement arrived.
-    pub(super) last_part_us: Option<Micros>,
+    /// Present in the latter case.
+    pub(super) hello_error: Option<ConnectionError>,
+    /// A requested part of a statement has arrived, which has measured the round trip.
+    pub(super) has_sent_part: bool,
     pub(super) liveness: Liveness,
     pub(super) output: Vec<u8>,
     /// The length of the prefix of `output` that has been written.
@@ -78,7 +80,8 @@ impl Stream {
             usable_since_us: now,
             challenge: None,
             announced_epoch: None,
-            last_part_us: None,
+            hello_error: None,
+            has_sent_part: false,
             liveness: Liveness::Confirmed,
             output: Vec::new(),
             written_byte_count: 0,

@@ -16,7 +16,7 @@ use super::{
 use crate::blocking::{
     compute_deadline, create_client, create_timeout_error, warn_of_missing_keys,
 };
-use crate::position::list_occupied_segments;
+use crate::position::{list_occupied_segments, may_hide_overrun};
 use crate::{
     Certified, Event, LinkStore, Micros, ReplicaStatus, SessionStatus, Transport, read_monotonic_us,
 };
@@ -338,8 +338,9 @@ impl NetworkTrainClient {
     }
 
     /// Like [`Self::get_permitted_path`]. `is_occupying` is asked only about the newest request's path,
-    /// and about the segments that adjoin the train in the layouts of [`Self::connect`].
-    #[deprecated = "it misses an overrun into a block that a change has added: use get_permitted_path"]
+    /// and about the segments that adjoin the train in the layouts of [`Self::connect`]. If a change has
+    /// replaced one of those, a train that has reached its last permitted block gets none.
+    #[deprecated = "after a layout change it stops the train up to one block early: use get_permitted_path"]
     pub fn get_permitted_blocks(
         &self,
         is_occupying: impl Fn(NetworkSegment) -> bool,
@@ -348,7 +349,7 @@ impl NetworkTrainClient {
     }
 
     /// Like [`Self::get_path_distance_m`], with the position as in [`Self::get_permitted_blocks`].
-    #[deprecated = "it misses an overrun into a block that a change has added: use get_path_distance_m"]
+    #[deprecated = "after a layout change it stops the train up to one block early: use get_path_distance_m"]
     pub fn get_permitted_distance_m(
         &self,
         is_occupying: impl Fn(NetworkSegment) -> bool,
@@ -362,11 +363,21 @@ impl NetworkTrainClient {
         is_occupying: impl Fn(NetworkSegment) -> bool,
     ) -> Vec<NetworkSegment> {
         let network = self.client.get_network();
-        list_occupied_segments(
+        let occupied = list_occupied_segments(
             self.get_planner().get_path(),
             is_occupying,
             |segment| network.segment_reverse(segment),
             |segment| network.successors(segment),
-        )
+        );
+        let is_outdated = (network.area_ids().zip(network.areas())).any(|(id, area)| {
+            (self.get_link(id))
+                .is_some_and(|it| it.amendment.layout_digest.0 != area.layout.digest())
+        });
+        let last_permitted = self.get_permitted_path(&occupied).pop();
+        let last_segment = last_permitted.map(|it| (it.area, it.held.segment).into());
+        match may_hide_overrun(is_outdated, last_segment, &occupied) {
+            true => Vec::new(),
+            false => occupied,
+        }
     }
 }

@@ -332,13 +332,19 @@ impl MockCluster {
                 self.client.handle_disconnect(self.now, connection, error);
             }
             Behaviour::Responsive | Behaviour::NotReading | Behaviour::Backlogged => {
-                self.connections
-                    .insert((connection.group, index), connection);
+                let key = (connection.group, index);
+                let previous = self.connections.insert(key, connection);
                 self.client.handle_bytes(
                     self.now,
                     connection,
                     &encode_hello_of_epoch(self.cluster.id, self.hello_epochs[index], connection),
                 );
+                // The client has ignored the Hello, since it has just kept an earlier attempt.
+                if let Some(previous) =
+                    previous.filter(|&it| !self.client.get_output(it).is_empty())
+                {
+                    self.connections.insert(key, previous);
+                }
             }
         }
     }

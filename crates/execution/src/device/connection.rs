@@ -162,7 +162,9 @@ impl Connection {
                 Some(DeviceFrame::RecoveryRequest(request)) => {
                     if self.admit_public_request() && self.reserve_output().is_some() {
                         self.recovery_request = Some(request);
-                        self.answer_recovery_request(context.statements);
+                        if self.answer_recovery_request(context.statements) {
+                            self.limiter.pause_near_ping_limit();
+                        }
                     }
                 }
                 Some(DeviceFrame::UpgradeRequest) => {

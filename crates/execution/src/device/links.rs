@@ -56,9 +56,100 @@ impl DeviceEndpoint {
             .collect::<Vec<_>>()
         {
             if let Some(connection) = self.connections.mark_writable(id) {
+                connection.seals.update_key(&self.verifier.secrets);
                 // An answer is requested again if it is dropped, but a link is not.
                 self.link_frames.write_newest(&mut connection.output);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use vumara_change::{Amendment, Link, SignedLink};
+    use vumara_protocol::frame::NonceFrame;
+    use vumara_protocol::*;
+
+    use super::*;
+
+    #[test]
+    fn seal_of_an_added_device_follows_the_inherited_links() {
+        let roster = DeviceRoster {
+            sensor_count: 1,
+            ..DeviceRoster::EMPTY
+        };
+        let (id, added_train) = (ClusterId([1; 16]), DeviceId(2));
+        let amendment = Amendment {
+            cluster_id: id,
+            number: 1,
+            layout_digest: Digest::default(),
+            device_counts: [1, 1, 0],
+            parameters: Default::default(),
+            replica: None,
+        };
+        let link = Link {
+            amendment,
+            epoch: 0,
+            height: 1,
+            first_tick: 1,
+        };
+        let signed = SignedLink::create_unsigned(link, 0, 1);
+        let get_key = |index: usize| SigningKey::from_seed([index as u8; 32]);
+        let public_keys = std::array::from_fn(|index| get_key(index).public_key());
+        let cluster = Arc::new(Cluster {
+            id,
+            epoch: 1,
+            inheritance: Some(Inheritance {
+                first_epoch: 1,
+                link_digests: vec![signed.compute_digest()],
+                retired_keys: Vec::new(),
+                ancestors: Vec::new(),
+            }),
+            recovery_keys: None,
+            configuration_number: 0,
+            roster,
+            genesis: SnapshotImage::new(BatchId::default(), vec![0]).checkpoint,
+            verifier: Arc::new(Ed25519Verifier::new(&public_keys).unwrap()),
+        });
+        let mut chain = Chain::new(cluster.clone());
+        chain.publish_link(signed).unwrap();
+        let (replica, signer) = (ReplicaId::FIRST, Arc::new(get_key(0)));
+        let secret = MasterSecret(MacKey([2; 16]));
+        let mut endpoint = DeviceEndpoint::new(
+            Identity {
+                cluster,
+                replica,
+                signer,
+            },
+            secret,
+            0,
+        );
+
+        let connection = endpoint.open_connection(1, Challenge([3; 8])).unwrap();
+        let nonce = NonceFrame {
+            device: added_train,
+            generation: 0,
+            needs_key_proof: false,
+            nonce: Default::default(),
+        };
+        let (mut frame, mut received) = (Vec::new(), Default::default());
+        nonce.write_frame(&mut frame);
+        endpoint
+            .handle_bytes(connection, 0, &frame, &mut received)
+            .unwrap();
+        let is_key_valid = |endpoint: &DeviceEndpoint| {
+            let sealer = endpoint
+                .connections
+                .get(connection)
+                .unwrap()
+                .seals
+                .get_sealer();
+            sealer.unwrap().key == secret.derive_key(added_train, 0)
+        };
+        assert!(!is_key_valid(&endpoint));
+        endpoint.follow_chain(&chain);
+        assert!(is_key_valid(&endpoint));
     }
 }

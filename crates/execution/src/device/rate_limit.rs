@@ -28,6 +28,8 @@ pub const MIN_OUTPUT_LIMIT_BYTES: usize = 256 << 10;
 /// The further unsent bytes per device in a gateway's busiest window, estimated from the sample.
 const OUTPUT_BYTES_PER_DEVICE: usize = 16 << 10;
 const MAX_OUTPUT_LIMIT_BYTES: usize = 256 << 20;
+/// The pings that may accompany a request for a part of a statement.
+const PING_RESERVE_COUNT: u8 = 8;
 /// A dropped frame counts as its payload plus this much.
 const FRAME_COST_BYTES: usize = 64;
 
@@ -98,6 +100,14 @@ impl RateLimiter {
     /// Counts a ping, and returns whether it is within the limit.
     pub(super) fn admit_ping(&mut self) -> bool {
         admit_frame(&mut self.ping_count, &mut self.excess_bytes, 0)
+    }
+
+    /// Stops reading a single device for the rest of the window if its next few pings would be dropped.
+    /// It requests each part of a statement only once, and as soon as it has the previous one.
+    pub(super) fn pause_near_ping_limit(&mut self) {
+        if self.ping_count >= MAX_INPUTS_PER_WINDOW - PING_RESERVE_COUNT {
+            self.excess_bytes = self.excess_bytes.max(MAX_EXCESS_BYTES_PER_WINDOW + 1);
+        }
     }
 
     /// Counts a frame that passes no input on like a dropped one, so a flood pauses the connection.

@@ -1,11 +1,15 @@
 //! Seals the answers of a connection whose device has sent a nonce.
 
-use vumara_protocol::frame::{NonceFrame, Sealer, compute_key_digest, write_key_proof_frame};
+use vumara_protocol::frame::{
+    KeyName, NonceFrame, Sealer, compute_key_digest, write_key_proof_frame,
+};
 use vumara_protocol::{Challenge, Identity, SecretSource, Signature, SignatureDomain};
 
 #[derive(Default)]
 pub(super) struct SealState {
     sealer: Option<Sealer>,
+    /// The device and generation of the sealer's key.
+    key_name: Option<KeyName>,
     is_key_proof_due: bool,
     /// Kept, so that a connection costs at most one signature.
     key_proof: Option<Signature>,
@@ -22,6 +26,8 @@ impl SealState {
         challenge: Challenge,
         secrets: &impl SecretSource,
     ) {
+        self.key_name
+            .get_or_insert((frame.device, frame.generation));
         let sealer = self.sealer.get_or_insert_with(|| Sealer {
             key: (secrets.get_secret(frame.device)).derive_key(frame.device, frame.generation),
             challenge,
@@ -29,6 +35,16 @@ impl SealState {
         });
         sealer.nonce = frame.nonce;
         self.is_key_proof_due |= frame.needs_key_proof;
+    }
+
+    /// Derives the key again. That of an added device is wrong until the replica has the inherited links.
+    pub(super) fn update_key(&mut self, secrets: &impl SecretSource) {
+        if let (Some(sealer), Some((device, generation))) = (&mut self.sealer, self.key_name) {
+            let key = secrets.get_secret(device).derive_key(device, generation);
+            if std::mem::replace(&mut sealer.key, key) != key {
+                self.is_key_proof_due |= self.key_proof.take().is_some();
+            }
+        }
     }
 
     /// Appends the requested key proof. Call it only for a connection that has had a valid input.

@@ -30,12 +30,13 @@ impl ServedStatements {
     }
 
     /// Returns the requested part of the newest later manifest that the key set has signed, or else
-    /// of that set's replacement.
+    /// of that set's replacement. An offset beyond its end, which resumes another statement, counts as 0.
     pub fn find_part(&self, request: &RecoveryRequest) -> Option<RecoveryPart<'_>> {
         let entry = (self.0.iter().filter(|it| it.key_set == request.key_set))
             .filter(|it| it.manifest_epoch.is_none_or(|epoch| epoch > request.epoch))
             .max_by_key(|it| it.manifest_epoch)?;
         RecoveryPart::from_statement(&entry.encoding, request.offset)
+            .or_else(|| RecoveryPart::from_statement(&entry.encoding, 0))
     }
 }
 

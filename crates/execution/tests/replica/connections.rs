@@ -3,14 +3,21 @@
 use crate::driver::{Connection, Replica, get_tables};
 use crate::inputs::*;
 use proptest::prelude::*;
+use std::sync::Arc;
 use vumara_authority::SensorState::Clear;
 use vumara_execution::{
     ConnectionError, ConnectionId, MAX_CONNECTIONS_PER_SENDER, MAX_EXCESS_BYTES_PER_WINDOW,
     MAX_GATEWAY_EXCESS_BYTES_PER_WINDOW, MAX_INPUTS_PER_WINDOW, MAX_KEYS_PER_WINDOW,
-    MIN_OUTPUT_LIMIT_BYTES, RATE_WINDOW_US,
+    MIN_OUTPUT_LIMIT_BYTES, RATE_WINDOW_US, ServedStatements,
 };
-use vumara_protocol::frame::{KeyRequestFrame, MAX_REQUESTED_KEY_COUNT, PING_FRAME, PONG_FRAME};
-use vumara_protocol::{DeviceId, DeviceRoster, InputKind};
+use vumara_protocol::frame::{
+    KeyRequestFrame, MAX_REQUESTED_KEY_COUNT, PING_FRAME, PONG_FRAME, RECOVERY_PART_BYTES,
+    RecoveryRequest,
+};
+use vumara_protocol::{
+    ClusterId, DeviceId, DeviceRoster, InputKind, MAX_STATEMENT_BYTES, RecoveryStatement,
+    SignedStatement, StatementContent,
+};
 
 const INPUT_LIMIT: usize = MAX_INPUTS_PER_WINDOW as usize;
 
@@ -387,4 +394,37 @@ fn key_requests_are_limited_per_frame_and_per_window() {
     }
     assert_eq!(request_keys(1).unwrap(), 0);
     assert!(request_keys(MAX_REQUESTED_KEY_COUNT + 1).is_err());
+}
+
+#[test]
+fn no_request_for_a_part_of_the_longest_statement_is_dropped() {
+    let mut replica = Replica::start();
+    let connection = replica.connect();
+    let signed = SignedStatement::from(RecoveryStatement {
+        cluster_id: ClusterId([0; 16]),
+        key_set: 0,
+        epoch: 1,
+        content: StatementContent::Manifest("#".repeat(MAX_STATEMENT_BYTES - 100)),
+    });
+    let statements = Arc::new(ServedStatements::new([&signed]));
+    replica.get_endpoint(connection).set_statements(&statements);
+    // The last offset resumes a longer statement.
+    let offsets = (0..MAX_STATEMENT_BYTES as u32 + 1).step_by(RECOVERY_PART_BYTES);
+    for offset in offsets {
+        let now = replica.now;
+        let resume_time = (replica.get_endpoint(connection)).get_resume_time(connection.id, now);
+        replica.now = resume_time.unwrap_or(now);
+        let mut frames = Vec::new();
+        let request = RecoveryRequest {
+            key_set: 0,
+            epoch: 0,
+            offset,
+        };
+        request.write_frame(&mut frames);
+        frames.extend(PING_FRAME);
+        replica.send_bytes(connection, &frames).unwrap();
+        let bytes = replica.read_bytes(connection);
+        let is_answered = bytes.len() > RECOVERY_PART_BYTES / 2 && bytes.ends_with(&PONG_FRAME);
+        assert!(is_answered, "offset={offset}");
+    }
 }

@@ -102,13 +102,18 @@ pub enum AssemblyStep {
     Complete(SignedStatement),
 }
 
-/// Joins the parts that one connection has carried. It holds at most [`MAX_STATEMENT_BYTES`].
+/// Joins the parts that one replica has sent. It holds at most [`MAX_STATEMENT_BYTES`].
 #[derive(Clone, Debug, Default)]
 pub struct StatementAssembler {
     bytes: Vec<u8>,
 }
 
 impl StatementAssembler {
+    /// Returns the offset of the next part.
+    pub fn get_offset(&self) -> u32 {
+        self.bytes.len() as u32
+    }
+
     /// Adds `part`, whose request named `state`. A first part starts another statement. After an
     /// error, which a new statement on either side can also cause, start again on a new connection.
     pub fn add_part(
@@ -119,6 +124,7 @@ impl StatementAssembler {
         if part.offset == 0 {
             self.bytes.clear();
         } else if part.offset as usize != self.bytes.len() {
+            self.bytes.clear();
             return Err(StatementError::Malformed);
         }
         self.bytes.extend_from_slice(part.bytes);
@@ -127,7 +133,7 @@ impl StatementAssembler {
             return SignedStatement::decode(&bytes).map(AssemblyStep::Complete);
         }
         Ok(AssemblyStep::Request(RecoveryRequest {
-            offset: self.bytes.len() as u32,
+            offset: self.get_offset(),
             ..RecoveryRequest::new(state)
         }))
     }

@@ -25,6 +25,8 @@ use crate::upgrade::take_inherited_listener;
 const MAX_CONNECTION_COUNT: usize = 512;
 /// A connection is closed after this time without a request that has an answer.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same after a part, which a thin link carries beside those of other replicas.
+const PART_TIMEOUT: Duration = Duration::from_secs(20);
 /// Suffices for the longest manifest, and as many other frames.
 const MAX_FRAME_COUNT: usize = 512;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -107,7 +109,7 @@ async fn serve_connection(
             Some(DeviceFrame::RecoveryRequest(request)) => {
                 if let Some(part) = watcher.served.lock().find_part(&request) {
                     part.write_frame(&mut output);
-                    deadline = Instant::now() + REQUEST_TIMEOUT;
+                    deadline = Instant::now() + PART_TIMEOUT;
                 }
             }
             Some(DeviceFrame::Ping) => output.extend(PONG_FRAME),
