@@ -186,23 +186,21 @@ impl AreaLogs {
 
     /// Restricts [`Self::merge_events`] to the block `name`, and to the areas that can have had it.
     pub fn select_block(&mut self, name: String) -> Result<()> {
-        // The last batch time of each area, whether it has had the name, and whether it still has.
+        // The last batch time of each area, and whether it has had the name.
         let ends = self.map_newest_logs(|log| {
-            let (last_batch, layout) = log.load_logged_changes()?;
-            let is_live = (log.find_block(&name))
-                .is_some_and(|block| layout.contains_block(block) && !layout.is_retired(block));
-            Ok((last_batch.time_ms, log.find_block(&name).is_some(), is_live))
+            let last_batch = log.load_logged_changes()?;
+            Ok((last_batch.time_ms, log.find_block(&name).is_some()))
         });
         let readable_ends = || ends.iter().filter_map(|(_, end)| end.as_ref().ok());
-        if !readable_ends().any(|&(_, has_had_name, _)| has_had_name) {
+        if !readable_ends().any(|&(_, has_had_name)| has_had_name) {
             let errors = (ends.iter())
                 .filter_map(|(area, end)| Some(area.describe_error(end.as_ref().err()?)));
             return Err(describe_absent_block(&name, &Vec::from_iter(errors)));
         }
-        let is_live = readable_ends().any(|&(_, _, is_live)| is_live);
+        // An unreadable area may have had the name before its present owner.
         let names = Vec::from_iter(
             (ends.iter())
-                .filter(|(_, end)| end.as_ref().map_or(!is_live, |end| end.1))
+                .filter(|(_, end)| !matches!(end, Ok((_, false))))
                 .map(|(area, _)| area.name.clone()),
         );
         self.other_end_ms = readable_ends().fold(0, |max, end| end.0.max(max));

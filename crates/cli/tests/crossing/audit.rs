@@ -96,7 +96,11 @@ fn journey_joins_the_logs_and_names_an_area_whose_log_is_incomplete() {
         &["area area-1: its log ends at"],
     );
     fs::remove_dir_all(network.directories[1].0.join("audit")).unwrap();
-    for arguments in ["journey --train 0", "verify --allow-gaps"] {
+    for arguments in [
+        "journey --train 0",
+        "verify --allow-gaps",
+        "export --block B0",
+    ] {
         assert_refused(&run_audit(arguments), &["area area-1: its log is missing"]);
     }
     let output = run_audit("journey --train 0 --allow-gaps");

@@ -20,7 +20,6 @@ mod tail;
 mod timeline;
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
@@ -191,11 +190,11 @@ impl AuditLog {
     }
 
     /// Adds the changes that the log itself publishes, which a copy of it may have no file of.
-    /// Returns the last batch, and the layout after it.
-    pub fn load_logged_changes(&mut self) -> Result<(BatchId, Arc<Layout>)> {
+    /// Returns the last batch.
+    pub fn load_logged_changes(&mut self) -> Result<BatchId> {
         let (_, state) = self.replay_from(self.segments.len() - 1, |_| true, |_| Ok(()))?;
         (state.change_log().iter_published()).try_for_each(|it| self.config.add_change(it))?;
-        Ok((state.last_batch(), state.configuration().layout.clone()))
+        Ok(state.last_batch())
     }
 
     /// Returns the next epoch that has segments in the log's directory.
