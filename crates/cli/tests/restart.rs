@@ -183,3 +183,23 @@ fn a_failed_replica_exits_with_1_although_its_log_is_blocked_or_full() {
         assert_eq!(child.wait().unwrap().code(), Some(1));
     }
 }
+
+#[test]
+fn replicas_with_unequal_checkpoint_intervals_prune_at_the_median() {
+    let mut cluster = LocalCluster::create();
+    for (index, interval_ms) in [100, 170, 230, 310, 60_000, 60_000, 60_000]
+        .into_iter()
+        .enumerate()
+    {
+        ReplicaConfig::edit_file(&cluster.directory, create_id(index), |config| {
+            config.consensus.checkpoint_interval_ms = interval_ms;
+        })
+        .unwrap();
+    }
+    (0..7).for_each(|index| cluster.spawn_replica(index));
+    let heights = std::cell::RefCell::new(std::collections::BTreeSet::new());
+    cluster.wait_for_status(6, "it has had 5 stable checkpoints", |status| {
+        heights.borrow_mut().insert(status.node.stable_height);
+        heights.borrow().len() > 5
+    });
+}

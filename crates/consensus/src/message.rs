@@ -320,7 +320,10 @@ pub struct Heartbeat {
     /// How long ago the sender last had a backlog that should be dropped.
     pub stale_age_us: Option<Micros>,
     /// The lowest height whose batch the sender serves.
+    #[borsh(serialize_with = "write_height", deserialize_with = "read_height")]
     pub retained_height: u64,
+    /// The sender's [`crate::Settings::checkpoint_interval_ms`].
+    pub checkpoint_interval_ms: u16,
     /// The sender's wall clock, in Unix time.
     pub wall_clock_ms: u64,
     /// See [`OwnerStatement::elapsed_clock_ms`].
@@ -353,6 +356,17 @@ fn write_age<W: io::Write>(age_us: &Micros, writer: &mut W) -> io::Result<()> {
 
 fn read_age<R: io::Read>(reader: &mut R) -> io::Result<Micros> {
     u32::deserialize_reader(reader).map(Micros::from)
+}
+
+/// Writes 6 bytes, which suffice for 4,000 years at the shortest tick.
+fn write_height<W: io::Write>(height: &u64, writer: &mut W) -> io::Result<()> {
+    writer.write_all(&(*height).min(u64::MAX >> 16).to_le_bytes()[..6])
+}
+
+fn read_height<R: io::Read>(reader: &mut R) -> io::Result<u64> {
+    let mut bytes = [0; 8];
+    reader.read_exact(&mut bytes[..6])?;
+    Ok(u64::from_le_bytes(bytes))
 }
 
 /// How a replica whose execution lags obtains results from its peers.

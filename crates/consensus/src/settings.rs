@@ -23,7 +23,7 @@ pub struct Settings {
     /// The hop bound on links without delay. It should exceed the scheduling delays of correct replicas.
     pub min_hop_bound_us: Micros,
     /// A checkpoint follows the first period that ends in each such interval of batch time, and
-    /// comes after 4,096 ticks at the latest, or sooner under load. It must be equal on all replicas.
+    /// comes after 4,096 ticks at the latest, or sooner under load. The replicas use the median of their values.
     pub checkpoint_interval_ms: u64,
     /// The rate at which each peer may fetch batches and snapshot chunks.
     pub serving_bytes_per_s: u64,
@@ -35,6 +35,9 @@ pub struct Settings {
     #[serde(skip)]
     pub max_log_bytes: Option<usize>,
 }
+
+/// The valid values of [`Settings::checkpoint_interval_ms`].
+pub(crate) const CHECKPOINT_INTERVALS_MS: std::ops::RangeInclusive<u64> = 10..=60_000;
 
 impl Default for Settings {
     fn default() -> Self {
@@ -78,7 +81,7 @@ impl Settings {
             (
                 "checkpoint_interval_ms",
                 self.checkpoint_interval_ms,
-                10..=60_000,
+                CHECKPOINT_INTERVALS_MS,
             ),
             (
                 "serving_bytes_per_s",

@@ -263,6 +263,7 @@ impl Node {
             admission_age_us: self.lister.compute_admission_age(now),
             stale_age_us: self.lister.compute_stale_age(now),
             retained_height: self.pipeline.chain.get_retained_height(),
+            checkpoint_interval_ms: self.pipeline.checkpoint_interval.get_configured_ms(),
             wall_clock_ms: self.wall_clock.read_ms(now),
             elapsed_clock_ms: self.elapsed_clock.read_ms(now),
             restart_nonce: self.participation.get_nonce(),

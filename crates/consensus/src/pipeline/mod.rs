@@ -30,6 +30,7 @@
 
 mod catch_up;
 pub(crate) mod chain;
+mod checkpoint_interval;
 mod checkpoints;
 mod execution_tracker;
 mod fetcher;
@@ -45,6 +46,7 @@ use crate::outbox::{Deferred, Outbox};
 use crate::timing::{FIRST_TICK, HEARTBEAT_INTERVAL, WINDOW_TICKS};
 use crate::{Action, ExecutionCommand, ExecutionEvent, Limits, LogRecord, Micros, Settings};
 use chain::Chain;
+use checkpoint_interval::CheckpointInterval;
 use checkpoints::Checkpoints;
 pub use checkpoints::MAX_IMAGE_COUNT;
 use execution_tracker::ExecutionTracker;
@@ -83,7 +85,7 @@ struct PendingChange {
 pub(crate) struct BatchPipeline {
     identity: Identity,
     limits: Limits,
-    checkpoint_interval_ms: u64,
+    pub(crate) checkpoint_interval: CheckpointInterval,
     pub(crate) chain: Chain,
     pub(crate) checkpoints: Checkpoints,
     pub(crate) execution: ExecutionTracker,
@@ -134,7 +136,7 @@ impl BatchPipeline {
         let mut pipeline = Self {
             limits,
             identity,
-            checkpoint_interval_ms: settings.checkpoint_interval_ms,
+            checkpoint_interval: CheckpointInterval::new(settings),
             chain: Chain::new(base.batch),
             checkpoints: Checkpoints::default(),
             execution: ExecutionTracker::default(),
@@ -379,14 +381,15 @@ impl BatchPipeline {
         if !is_period_end(batch.tick) {
             return false;
         }
-        let get_interval = |batch: BatchId| batch.time_ms / self.checkpoint_interval_ms;
+        let get_interval =
+            |batch: BatchId| batch.time_ms / self.checkpoint_interval.get_agreed_ms();
         let (interval, last_interval) = (get_interval(batch), get_interval(self.last_checkpoint));
         let tick_count = batch.tick.saturating_sub(self.last_checkpoint.tick);
         let device_count = self.identity.cluster.roster.device_count();
         // Faulty replicas can move batch time back and forth between the clocks of correct ones.
         let is_checkpoint = interval > last_interval
             || (interval < last_interval
-                && tick_count * NOMINAL_TICK_MS >= self.checkpoint_interval_ms)
+                && tick_count * NOMINAL_TICK_MS >= self.checkpoint_interval.get_agreed_ms())
             || tick_count >= MAX_CHECKPOINT_TICKS
             || self.dispatched_input_count >= MIN_CHECKPOINT_INPUT_COUNT.max(device_count.into())
             || (self.has_key_command && batch.tick.is_multiple_of(KEY_CHECKPOINT_TICKS));

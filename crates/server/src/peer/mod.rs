@@ -30,6 +30,7 @@ const WORK_PER_TICK_STEP: Duration = Duration::from_micros(12);
 const VIOLATION_WORK: Duration = Duration::from_millis(4);
 
 #[derive(Debug, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant, reason = "nearly every event is a message")]
 pub(crate) enum LinkEvent {
     Up(ReplicaId),
     Down(ReplicaId),
