@@ -80,6 +80,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [master-secret-replacement](master-secret-replacement.md): how devices get a replica's new key without a visit.
 - [upgrade](upgrade.md): why one release ends at a checkpoint before the next begins, and the counterexamples to the first design.
 - [program-selection](program-selection.md): how a replica or an observer finds the cluster's program after missed steps.
+- [upgrade-leads](upgrade-leads.md): verdicts on suspected bugs in upgrades, backups and recoveries, and three that stay open.
 - [link-publication](link-publication.md): why replicas order their own signatures of a change's link.
 
 ## Operation and audit

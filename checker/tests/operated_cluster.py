@@ -141,7 +141,8 @@ class OperatedCluster:
             self.wait_until(
                 f"{program} on {machine=}", partial(self.runs_program, machine, program)
             )
-        self.wait_until(f"healthy {replicas=}", lambda: all(map(self.is_healthy, replicas)))
+        for index in replicas:
+            self.wait_until(f"that replica {index} is healthy", partial(self.is_healthy, index))
         self.run_command("dispatch", "--cluster=.", "--dispatcher=0", "--timeout-s=60", "list")
         if OBSERVER not in self.down:
             height = self.fetch_status(replicas[0])["node"]["final_height"]
@@ -209,8 +210,9 @@ class OperatedCluster:
     def upgrade_cluster(self, program: Path) -> None:
         """Follow steps 1 and 2 on the machines that are running."""
         name = self.prepare_upgrade(program, set(MACHINES) - self.down)
-        self.confirm_upgrade(name, lambda: all(map(self.is_healthy, set(REPLICAS) - self.down)))
+        self.confirm_upgrade(name, lambda: any(map(self.is_healthy, REPLICAS)))
         self.program = program
+        self.wait_for_health()
 
     def pin_program(self, machine: int, program: Path) -> None:
         output = self.run_command("upgrade", "pin", self.format_option(machine), program)

@@ -185,6 +185,42 @@ fn a_backup_from_before_a_recovery_needs_the_new_files_unless_it_is_an_observers
 }
 
 #[test]
+fn an_update_keeps_the_public_files_of_an_earlier_epoch() {
+    let mut cluster = LocalCluster::start();
+    let root = &cluster.directory.0.clone();
+    cluster.grant_path();
+    let names = ["cluster.toml", "layout.bin", "genesis.snapshot"];
+    let read_files = |path: &Path| names.map(|name| fs::read(path.join(name)).unwrap());
+    let expected = read_files(root);
+    expect_success(root, "backup . --output updated");
+    (0..7).for_each(|index| _ = cluster.stop_replica(index, Signal::KILL));
+    let survivors = Vec::from_iter((0..7).map(|index| format!("replica-{index}/data")));
+    let line = format!(
+        "recover --cluster . --output epoch-1 {}",
+        survivors.join(" ")
+    );
+    fs::create_dir_all(root.join("epoch-1/.init-interrupted")).unwrap();
+    assert_refused(
+        &run_line(root, &line),
+        &["nothing in it is signed: delete it"],
+    );
+    fs::remove_dir_all(root.join("epoch-1")).unwrap();
+    assert!(expect_success(root, &line).contains("unless a replica has run since"));
+    install_epoch(root, "epoch-1");
+
+    expect_success(root, "backup . --output new");
+    fs::remove_dir_all(root.join("before-epoch-1")).unwrap();
+    expect_success(root, "backup . --output updated");
+    for name in ["new", "updated"] {
+        expect_success(
+            root,
+            &format!("restore {name} --output {name}-copy --offline"),
+        );
+        assert!(read_files(&root.join(format!("{name}-copy/before-epoch-1"))) == expected);
+    }
+}
+
+#[test]
 fn the_log_of_a_running_observer_survives_its_loss_and_a_later_backup() {
     let cluster = LocalCluster::start();
     let root = &cluster.directory.0;

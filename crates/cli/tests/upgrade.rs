@@ -1,6 +1,8 @@
 //! Upgrades of real replica processes. A "release" here is a script that executes this build, so it
 //! has another digest and equal formats. The scenario `upgrade` uses two builds that differ.
 
+#[path = "upgrade/failures.rs"]
+mod failures;
 mod support;
 
 use std::fs;

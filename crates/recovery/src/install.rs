@@ -375,8 +375,8 @@ fn read_new_key(
     }
     ensure!(
         supplied_key.is_some(),
-        "{name} is neither beside {} nor in {}. If it is lost, recover again with --renew-replica \
-         {replica}, or replace that replica's key once the others run",
+        "{name} is neither beside {} nor in {}. Move it here from the machine that has run `vumara recover \
+         collect`. If it is lost, recover again with --renew-replica {replica}, or replace that replica's key once the others run",
         config.key_file.display(),
         cluster.path.with_file_name("").display()
     );

@@ -118,6 +118,8 @@ pub struct RecoveryReport {
     pub losses: Vec<DataLoss>,
     /// Whether the inputs cannot rule out that an answer was saved after the last recovered batch.
     pub may_have_lost_answers: bool,
+    /// Whether some survivor is a plain data directory, whose replica nothing has stopped.
+    pub has_plain_survivor: bool,
     /// The replicas with a new master secret. Each one's output directory has its secret key file.
     pub renewed_replicas: Vec<ReplicaId>,
     /// The revocations that the last recovered batch lacks.
@@ -367,6 +369,7 @@ pub fn recover_cluster(
         intact_count,
         losses,
         may_have_lost_answers,
+        has_plain_survivor: collected_keys.settings.len() < options.survivors.len(),
         renewed_replicas: signing_seeds.into_keys().collect(),
         raised_generations,
         has_key_records,

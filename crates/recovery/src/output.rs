@@ -1,9 +1,10 @@
 //! Writes the output directory of a recovery, and the key files that no machine has supplied.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use vumara_authority::Layout;
 use vumara_config::{
     ClusterConfig, ClusterDirectory, ProvisioningFile, RecoveryRecord, StatementLog, Visibility,
@@ -39,6 +40,19 @@ impl EpochOutput<'_> {
         mut provisioning: Option<ProvisioningFile>,
         output_directory: &Path,
     ) -> Result<ClusterConfig> {
+        let has_staging_directory = (fs::read_dir(output_directory)
+            .into_iter()
+            .flatten()
+            .flatten())
+        .any(|entry| entry.file_name().to_string_lossy().starts_with(".init-"));
+        ensure!(
+            !has_staging_directory
+                || output_directory
+                    .join(ClusterDirectory::CLUSTER_FILE)
+                    .exists(),
+            "{} is from an interrupted command, and nothing in it is signed: delete it, and repeat this one",
+            output_directory.display()
+        );
         create_cluster_directory(output_directory, |staging| {
             write_public_files(staging, self.cluster, self.layout, self.genesis)?;
             if let Some((log, manifest)) = self.log.zip(self.cluster.create_manifest()) {

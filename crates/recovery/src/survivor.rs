@@ -15,7 +15,7 @@ use vumara_service::upgrade::UpgradeRecord;
 use vumara_storage::{Identity, Salvage};
 
 use super::AuditTail;
-use super::upgrades::read_upgrade_records;
+use super::upgrades::{find_interrupted_conversion, read_upgrade_records};
 
 /// How many epochs after the old one are tried as that of a directory without metadata.
 const MAX_PROBED_EPOCH_COUNT: usize = 1024;
@@ -103,23 +103,30 @@ impl Survivor {
             .inspect_err(|error| errors.push(error.to_string()));
         let statements = read_statements(&path.join(ClusterDirectory::STATEMENTS_FILE))
             .inspect_err(|error| errors.push(error.to_string()));
-        let replica_index = (identity.filter(|identity| identity.epoch == cluster.epoch))
+        let mut replica_index = (identity.filter(|identity| identity.epoch == cluster.epoch))
             .map(|identity| identity.replica_index);
         let mut is_of_another_release = directory.version_error.is_some();
         errors.extend(directory.version_error.iter().map(ToString::to_string));
-        let intact_index = replica_index.filter(|_| {
+        let mut intact_index = replica_index.filter(|_| {
             (directory.read_intact_log())
                 .and_then(|log| check_records(log).inspect_err(|_| is_of_another_release = true))
                 .inspect_err(|cause| errors.push(format!("{}: {cause}", path.display())))
                 .is_ok_and(has_every_vote)
         });
+        let mut records = Vec::from_iter(decode_records(records));
+        if intact_index.is_none()
+            && let Some((index, start)) = find_interrupted_conversion(path, cluster)
+        {
+            (replica_index, intact_index) = (Some(index), Some(index));
+            records.push(start);
+        }
         Ok(Self {
             path: path.to_owned(),
             epoch,
             replica_index,
             intact_index,
             is_of_another_release,
-            records: decode_records(records).collect(),
+            records,
             snapshots,
             upgrades: read_upgrade_records(path, cluster),
             changes: changes.unwrap_or_default(),

@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use vumara_config::ClusterConfig;
+use vumara_consensus::LogRecord;
 use vumara_execution::import_snapshot;
 use vumara_protocol::{ReplicaId, SnapshotImage};
 use vumara_server::{ReplicaConfig, get_storage_identity, open_installation};
 use vumara_service::upgrade::{Installation, UpgradeRecord, find_running_program};
-use vumara_storage::OsFileSystem;
+use vumara_storage::{OsFileSystem, ReadOnlyFileSystem};
 
 /// Returns the unverified records in a survivor's `directory`. Between a conversion and the incoming
 /// release's first stable checkpoint, only they prove the state.
@@ -21,9 +22,32 @@ pub(super) fn read_upgrade_records(
     // An interrupted conversion leaves no metadata that names the replica.
     let read_records = |replica| {
         let identity = get_storage_identity(cluster, replica);
-        Installation::new(Arc::new(OsFileSystem), directory, directory, identity).salvage_records()
+        Installation::new(Arc::new(ReadOnlyFileSystem), directory, directory, identity)
+            .salvage_records()
     };
     ReplicaId::all().flat_map(read_records).collect()
+}
+
+/// Returns the replica of `directory` and the first record of its next log, if it has stopped during a
+/// conversion that keeps its state and its vote history. It has then signed no later tick.
+pub(super) fn find_interrupted_conversion(
+    directory: &Path,
+    cluster: &ClusterConfig,
+) -> Option<(u8, LogRecord)> {
+    ReplicaId::all().find_map(|replica| {
+        let identity = get_storage_identity(cluster, replica);
+        let installation =
+            Installation::new(Arc::new(ReadOnlyFileSystem), directory, directory, identity);
+        let (record, is_pending) = installation.read_record().ok()??;
+        let last_batch = record.certificate.statement.checkpoint.batch;
+        let has_state = matches!(import_certified_state(&record), Ok(Some(_)));
+        (is_pending && has_state && !record.is_history_lost).then(|| {
+            (
+                identity.replica_index,
+                LogRecord::create_release_start(last_batch, false),
+            )
+        })
+    })
 }
 
 /// Returns the state that `record` has, if its verified certificate names that.

@@ -117,14 +117,29 @@ pub(crate) fn choose_start_snapshot(
     Ok(Arc::new(stored.map_or_else(|| cluster.load_genesis(), Ok)?))
 }
 
-/// Returns the state to start from, and the older snapshots.
+/// The snapshots of a starting replica.
+pub(crate) struct StartSnapshots {
+    pub newest: Arc<SnapshotImage>,
+    pub older: Vec<Arc<SnapshotImage>>,
+    /// `newest`, if only the upgrade record has it.
+    pub unsaved: Option<Arc<SnapshotImage>>,
+}
+
+/// Calls `take_upgrade_state` if `store` has no valid snapshot.
 pub(crate) fn load_start_snapshots(
     store: &SnapshotStore,
     cluster: &ClusterConfig,
-) -> Result<(Arc<SnapshotImage>, Vec<Arc<SnapshotImage>>)> {
-    let newest = choose_start_snapshot(load_newest_snapshot(store)?, cluster)?;
+    take_upgrade_state: impl FnOnce() -> Option<SnapshotImage>,
+) -> Result<StartSnapshots> {
+    let stored = load_newest_snapshot(store)?;
+    let unsaved = (stored.is_none().then(take_upgrade_state).flatten()).map(Arc::new);
+    let newest = (unsaved.clone()).map_or_else(|| choose_start_snapshot(stored, cluster), Ok)?;
     let older = load_older_snapshots(store, newest.checkpoint.batch.height)?;
-    Ok((newest, older))
+    Ok(StartSnapshots {
+        newest,
+        older,
+        unsaved,
+    })
 }
 
 #[cfg(test)]

@@ -17,7 +17,7 @@ use vumara_execution::{
     DeviceEndpoint, Executor, Implementation, SharedUpgradeReport, read_snapshot_chain,
     read_snapshot_version,
 };
-use vumara_protocol::{Identity, ReplicaId};
+use vumara_protocol::{Identity, ReplicaId, SnapshotImage};
 use vumara_service::upgrade::Installation;
 use vumara_storage::{DataDirectory, FileSystem, SnapshotStore, WriteAheadLog};
 
@@ -34,7 +34,9 @@ use crate::metrics::Metrics;
 use crate::node_requester::NodeRequester;
 use crate::ordering::OrderingThread;
 use crate::peer::{PeerEndpoint, PeerLinks};
-use crate::persistence::{get_storage_identity, load_start_snapshots, read_log, replace_lost_log};
+use crate::persistence::{
+    get_storage_identity, load_start_snapshots, read_log, replace_lost_log, save_snapshot,
+};
 use crate::priority::lower_thread_priority;
 use crate::reconfiguration::{ConfigurationThread, load_chain, load_cluster};
 use crate::service::ServiceThread;
@@ -42,8 +44,8 @@ use crate::socket::bind_listener;
 use crate::status::StatusBoard;
 use crate::timer::{Clock, PrecisePoll, WAKER_TOKEN, WallClock};
 use crate::upgrade::{
-    LastUpgrade, TrialThread, UnreadableData, Upgrader, create_channels, create_upgrade_start,
-    import_pending_upgrade, take_inherited_listener,
+    LastUpgrade, TrialProcess, TrialThread, UnreadableData, Upgrader, create_channels,
+    create_upgrade_start, import_pending_upgrade, take_inherited_listener,
 };
 use crate::{Hooks, ReplicaConfig};
 
@@ -86,23 +88,36 @@ pub(crate) fn run_epoch(
     result.and(threads.join_threads())
 }
 
+struct RecoveredState {
+    log: WriteAheadLog,
+    snapshot_store: SnapshotStore,
+    start: StartState,
+    /// See [`LastUpgrade::take_state`].
+    unsaved_snapshot: Option<Arc<SnapshotImage>>,
+}
+
 fn recover_state(
     config: &ReplicaConfig,
     cluster: &ClusterConfig,
     file_system: Arc<dyn FileSystem>,
     wall_clock: &WallClock,
-    last_upgrade: Option<&LastUpgrade>,
-) -> Result<(WriteAheadLog, SnapshotStore, StartState)> {
+    mut last_upgrade: Option<(&mut LastUpgrade, &Installation)>,
+) -> Result<RecoveredState> {
     let identity = get_storage_identity(cluster, config.replica_index);
     let mut directory = DataDirectory::open(file_system, &config.data_directory, identity)?;
     cluster.pin_public_keys(&config.data_directory)?;
     let store = directory.get_snapshot_store();
     let (stored_log, snapshots) = thread::scope(|scope| {
-        let snapshots = scope.spawn(|| load_start_snapshots(&store, cluster));
+        let take_state = || {
+            let (upgrade, installation) = last_upgrade.as_mut()?;
+            upgrade.take_state(installation)
+        };
+        let snapshots = scope.spawn(|| load_start_snapshots(&store, cluster, take_state));
         (read_log(&directory), snapshots.join())
     });
     let stored_log = stored_log?;
-    let (snapshot, older_snapshots) = snapshots.unwrap_or_else(|panic| resume_unwind(panic))?;
+    let snapshots = snapshots.unwrap_or_else(|panic| resume_unwind(panic))?;
+    let snapshot = snapshots.newest;
     let (log, records) = stored_log.or_else(|loss| {
         tracing::warn!(%loss, "the vote history is lost: recovering from peers");
         replace_lost_log(&mut directory)
@@ -115,14 +130,19 @@ fn recover_state(
     let start = StartState {
         has_version_1_genesis: !records.iter().any(LogRecord::follows_first_period)
             && read_snapshot_version(&cluster.load_genesis()?) == Some(1),
-        older_snapshots,
-        upgrade: create_upgrade_start(last_upgrade, &snapshot, cluster.epoch),
+        older_snapshots: snapshots.older,
+        upgrade: create_upgrade_start(last_upgrade.map(|it| &*it.0), &snapshot, cluster.epoch),
         snapshot: Some(snapshot),
         records,
         restart_nonce: rand::random(),
         wall_clock_ms: wall_clock.read_ms(),
     };
-    Ok((log, store, start))
+    Ok(RecoveredState {
+        log,
+        snapshot_store: store,
+        start,
+        unsaved_snapshot: snapshots.unsaved,
+    })
 }
 
 fn start_threads(
@@ -170,7 +190,7 @@ fn start_threads(
     let max_connection_count = reserve_connections(config.devices.max_connection_count);
     let public_key = keys.to_signing_key().public_key();
     let file_system = hooks.file_system.expect("run_replica() sets it");
-    let last_upgrade = import_pending_upgrade(
+    let mut last_upgrade = import_pending_upgrade(
         &installation,
         file_system.clone(),
         &config.data_directory,
@@ -180,12 +200,17 @@ fn start_threads(
     // This reads the data directory, so it precedes the lock that `recover_state` keeps.
     let schedule = KeySchedule::new(load_chain(config, cluster, public_key));
     let wall_clock = WallClock(hooks.adjust_wall_clock);
-    let (log, snapshot_store, start) = recover_state(
+    let RecoveredState {
+        log,
+        snapshot_store,
+        start,
+        unsaved_snapshot,
+    } = recover_state(
         config,
         cluster,
         file_system,
         &wall_clock,
-        last_upgrade.as_ref(),
+        last_upgrade.as_mut().map(|it| (it, &installation)),
     )
     .map_err(UnreadableData::classify_error)?;
     // `vumara recover collect` may have copied the log before this process locked it.
@@ -240,7 +265,9 @@ fn start_threads(
     let report = SharedUpgradeReport::default();
     report.update_report(|report| report.certificate = certificate);
     let (upgrade_channels, channels) = create_channels();
+    let trial_process = TrialProcess::default();
     let trials = TrialThread {
+        process: trial_process.clone(),
         config_path: config_path.to_owned(),
         cluster: cluster.clone(),
         identity: identity.clone(),
@@ -254,6 +281,7 @@ fn start_threads(
     let upgrader = Upgrader {
         replica,
         installation,
+        trial_process,
         create_successor: hooks.create_successor,
         channels,
         device_listener: device_listener.as_fd().try_clone_to_owned()?,
@@ -343,12 +371,15 @@ fn start_threads(
         sender: event_sender,
         waker: Arc::clone(&ordering_waker),
     };
-    let snapshots = Arc::new(SnapshotQueue::new(snapshot_store));
+    let snapshots = Arc::new(SnapshotQueue::new(snapshot_store.clone()));
     let (snapshot_queue, snapshot_events, snapshot_metrics) =
         (Arc::clone(&snapshots), events.clone(), Arc::clone(&metrics));
     let snapshot_status = Arc::clone(&status);
     threads.spawn_thread("snapshot", move |shutdown| {
         lower_thread_priority(device_count);
+        if let Some(image) = unsaved_snapshot {
+            save_snapshot(&snapshot_store, &image)?;
+        }
         snapshot_queue.run(
             &snapshot_events,
             &snapshot_metrics,
@@ -482,7 +513,7 @@ mod tests {
             let config = ReplicaConfig::new(cluster.replicas[0].index)
                 .resolve_paths(&directory.path().join("replica.toml"));
             let wall_clock = WallClock(Hooks::default().adjust_wall_clock);
-            let (_, _, start) =
+            let RecoveredState { start, .. } =
                 recover_state(&config, cluster, Arc::new(OsFileSystem), &wall_clock, None).unwrap();
             assert_eq!(start.has_version_1_genesis, expected);
         }

@@ -33,7 +33,18 @@ fn open_installation(disk: &MemoryFileSystem, identity: Identity) -> Installatio
 
 fn import_upgrade(disk: &MemoryFileSystem) -> Result<bool> {
     let (installation, path) = (open_installation(disk, IDENTITY), Path::new("data"));
-    Ok(import_pending_upgrade(&installation, Arc::new(disk.clone()), path, IDENTITY)?.is_some())
+    let upgrade = import_pending_upgrade(&installation, Arc::new(disk.clone()), path, IDENTITY)?;
+    let Some(mut upgrade) = upgrade else {
+        return Ok(false);
+    };
+    // A starting replica does the same.
+    let store = DataDirectory::open(Arc::new(disk.clone()), path, IDENTITY)?.get_snapshot_store();
+    if store.load_newest_snapshot()?.is_none()
+        && let Some(image) = upgrade.take_state(&installation)
+    {
+        save_snapshot(&store, &image)?;
+    }
+    Ok(true)
 }
 
 fn open_directory(disk: &MemoryFileSystem) -> DataDirectory {
@@ -195,4 +206,34 @@ fn files_of_an_unknown_format_are_replaced_but_an_unreadable_state_changes_nothi
     assert!(import_upgrade(&disk).unwrap());
     let (snapshot, records) = read_state(&disk);
     assert_eq!((snapshot, records.len()), (Some(image), 2));
+}
+
+#[test]
+fn a_conversion_writes_no_snapshot_and_has_6_syncs_in_series() {
+    let (disk, record, _, image) = create_disk();
+    let (installation, path) = (open_installation(&disk, IDENTITY), Path::new("data"));
+    installation.write_record(&record).unwrap();
+    disk.0.lock().syncing_threads.clear();
+    let import = || import_pending_upgrade(&installation, Arc::new(disk.clone()), path, IDENTITY);
+    import().unwrap();
+    let threads = disk.0.lock().syncing_threads.clone();
+    let count_syncs = |thread| threads.iter().filter(|it| **it == thread).count();
+    assert_eq!(threads.iter().map(|it| count_syncs(*it)).max(), Some(6));
+    assert_eq!(read_state(&disk).0, None);
+
+    // The state is nevertheless durable.
+    disk.lose_power(&mut StdRng::seed_from_u64(0));
+    let mut upgrade = import().unwrap().unwrap();
+    assert_eq!(upgrade.take_state(&installation), Some(image));
+}
+
+#[test]
+fn a_damaged_complete_record_loses_nothing() {
+    let (disk, record, ..) = create_disk();
+    let installation = open_installation(&disk, IDENTITY);
+    installation.write_record(&record).unwrap();
+    assert!(import_upgrade(&disk).unwrap());
+    let index = disk.0.lock().names[Path::new("data/upgrade")];
+    disk.0.lock().inodes[index].visible[0] ^= 1;
+    assert_eq!(installation.read_record().unwrap(), Some((record, false)));
 }

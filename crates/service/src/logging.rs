@@ -141,3 +141,31 @@ pub fn install_logger(format: LogFormat) -> LogGuard {
         worker: Some(worker),
     }
 }
+
+#[cfg(test)]
+mod flush_tests {
+    use std::os::unix::process::CommandExt;
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn flushed_lines_survive_an_exec() {
+        const LINE_COUNT: usize = 10_000;
+        if std::env::var_os("VUMARA_TEST_CHILD").is_some() {
+            let _guard = install_logger(LogFormat::Text);
+            // The writer cannot begin before all lines are queued.
+            let lock = io::stderr().lock();
+            (0..LINE_COUNT).for_each(|_| tracing::error!("queued"));
+            drop(lock);
+            flush_log(Duration::from_secs(60));
+            panic!("{}", Command::new("true").exec());
+        }
+        let output = (Command::new(std::env::current_exe().unwrap()))
+            .args(["flushed_lines_survive_an_exec", "--nocapture"])
+            .env("VUMARA_TEST_CHILD", "1")
+            .output();
+        let log = String::from_utf8(output.unwrap().stderr).unwrap();
+        assert_eq!(log.matches("queued").count(), LINE_COUNT);
+    }
+}

@@ -1,6 +1,8 @@
 use std::io;
+use std::panic::resume_unwind;
 use std::path::Path;
 use std::sync::Arc;
+use std::thread;
 
 use crate::envelope::{TEMPORARY_SUFFIX, Volume};
 use crate::error::{IoContext, ReadError};
@@ -76,7 +78,7 @@ impl DataDirectory {
     }
 
     /// Locks a directory that has a pending [`crate::UpgradeFile`], and deletes the outgoing
-    /// release's files, whatever their format. Continue with [`Self::create_log`].
+    /// release's files, whatever their format. Continue with [`Self::convert_for_upgrade`].
     pub fn clear_for_upgrade(
         file_system: Arc<dyn FileSystem>,
         path: &Path,
@@ -138,7 +140,8 @@ impl DataDirectory {
         tick: u64,
         record: &[u8],
     ) -> Result<WriteAheadLog, StorageError> {
-        self.create_log(options, tick, &[record])?;
+        log::create_log(&self.volume, options, tick, &[record])?;
+        self.write_metadata()?;
         match self.open_log(options)? {
             LogState::Intact { log, .. } => Ok(log),
             LogState::Lost(loss) => Err(StorageError::LogFailed {
@@ -147,15 +150,26 @@ impl DataDirectory {
         }
     }
 
-    /// Like [`Self::replace_log`] with several `records`, but does not open the log.
-    pub fn create_log(
+    /// Creates a log with `records`, and calls `write_record` meanwhile. Devices wait for these
+    /// syncs, and the pending record makes their order irrelevant, so they run in parallel.
+    pub fn convert_for_upgrade(
         &mut self,
-        options: LogOptions,
         tick: u64,
         records: &[&[u8]],
+        write_record: impl FnOnce() -> Result<(), StorageError> + Send,
     ) -> Result<(), StorageError> {
-        log::create_log(&self.volume, options, tick, records)?;
-        self.write_metadata()
+        thread::scope(|scope| {
+            let writers = [
+                scope.spawn(write_record),
+                scope.spawn(|| write_metadata(&self.volume)),
+            ];
+            let result = log::create_log(&self.volume, LogOptions::default(), tick, records);
+            (writers.into_iter())
+                .map(|writer| writer.join().unwrap_or_else(|it| resume_unwind(it)))
+                .fold(result, Result::and)
+        })?;
+        self.metadata_loss = None;
+        Ok(())
     }
 
     /// Returns a handle to the snapshots, which may be used from another thread.

@@ -25,6 +25,8 @@ pub trait FileSystem: Send + Sync {
     fn open_file(&self, path: &Path) -> io::Result<Box<dyn File>>;
     /// Renames a file atomically, replacing `destination`.
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()>;
+    /// Gives a file the further name `destination`, which must not exist.
+    fn link_file(&self, source: &Path, destination: &Path) -> io::Result<()>;
     /// Removes a file.
     fn remove_file(&self, path: &Path) -> io::Result<()>;
     /// Takes an exclusive lock on a directory, or fails with `WouldBlock`.
@@ -98,6 +100,10 @@ impl FileSystem for OsFileSystem {
         fs::rename(source, destination)
     }
 
+    fn link_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        fs::hard_link(source, destination)
+    }
+
     fn remove_file(&self, path: &Path) -> io::Result<()> {
         fs::remove_file(path)
     }
@@ -111,7 +117,7 @@ impl FileSystem for OsFileSystem {
 }
 
 /// The operating system's file system, for a reader that may lack the permission to write.
-pub(crate) struct ReadOnlyFileSystem;
+pub struct ReadOnlyFileSystem;
 
 impl FileSystem for ReadOnlyFileSystem {
     fn create_directory(&self, _: &Path) -> io::Result<()> {
@@ -139,6 +145,10 @@ impl FileSystem for ReadOnlyFileSystem {
     }
 
     fn rename_file(&self, _: &Path, _: &Path) -> io::Result<()> {
+        Err(io::ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn link_file(&self, _: &Path, _: &Path) -> io::Result<()> {
         Err(io::ErrorKind::ReadOnlyFilesystem.into())
     }
 

@@ -17,7 +17,7 @@ mod upgrade;
 
 pub use directory::{DataDirectory, LogLoss, LogState};
 pub use error::StorageError;
-pub use file_system::{File, FileSystem, LockGuard, OsFileSystem};
+pub use file_system::{File, FileSystem, LockGuard, OsFileSystem, ReadOnlyFileSystem};
 pub use identity::{FORMAT_VERSION, Identity};
 pub use log::{FILL_BYTE, LogOptions, LogRecord, SECTOR_BYTES, WriteAheadLog};
 pub use salvage::Salvage;

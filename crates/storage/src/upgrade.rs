@@ -69,14 +69,26 @@ impl UpgradeFile {
         self.write_file(PENDING_NAME, bytes)
     }
 
-    /// Durably writes a complete record, which replaces a pending one.
+    /// Durably writes a complete record, and keeps a pending one as the source. The pending one still
+    /// takes precedence, until [`Self::delete_pending_record`].
     pub fn write_complete_record(&self, bytes: &[u8]) -> Result<(), StorageError> {
-        self.write_file(COMPLETE_NAME, bytes)?;
-        if self.0.list_names()?.iter().any(|name| name == PENDING_NAME) {
-            self.0.rename_file(PENDING_NAME, SOURCE_NAME)?;
-            self.0.sync_names()?;
+        let names = self.0.list_names()?;
+        let has_file = |expected| names.iter().any(|name| name == expected);
+        if has_file(PENDING_NAME) {
+            if has_file(SOURCE_NAME) {
+                self.0.remove_file(SOURCE_NAME)?;
+            }
+            // Unlike a rename, this cannot lose both names.
+            let [pending, source] = [PENDING_NAME, SOURCE_NAME].map(|it| self.0.path.join(it));
+            (self.0.file_system.link_file(&pending, &source)).describe_failure("link", &source)?;
         }
-        Ok(())
+        self.write_file(COMPLETE_NAME, bytes)
+    }
+
+    /// Durably makes the complete record the newest.
+    pub fn delete_pending_record(&self) -> Result<(), StorageError> {
+        self.0.remove_file(PENDING_NAME)?;
+        self.0.sync_names()
     }
 
     fn write_file(&self, name: &str, bytes: &[u8]) -> Result<(), StorageError> {

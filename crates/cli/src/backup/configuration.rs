@@ -1,6 +1,7 @@
 //! Saves the public files, settings and keys. Each is first loaded as its program would load it,
 //! and none may know less than the copy that it replaces.
 
+use std::fs;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
@@ -11,7 +12,10 @@ use vumara_config::{
 use vumara_server::ReplicaConfig;
 
 use super::update::Update;
-use super::{OBSERVER_KEY_FILE, PROVISIONING_FILE, RECORDS_FILE, REPLICA_FILE, REPLICA_KEY_FILE};
+use super::{
+    OBSERVER_KEY_FILE, PROVISIONING_FILE, RECORDS_FILE, REPLICA_FILE, REPLICA_KEY_FILE,
+    format_earlier_name, list_epoch_file_names,
+};
 
 impl Update<'_> {
     fn add_expected_file(&mut self, name: &str, source: &Path) -> Result<()> {
@@ -82,6 +86,41 @@ impl Update<'_> {
             self.add_written_file(Files::CHANGES_FILE, |path| cluster.write_changes(path))?;
         }
         Ok(())
+    }
+
+    /// Keeps the saved public files, which those of `epoch` are about to replace, under the name that
+    /// `vumara recover install` gives them. Earlier segments of an audit log need them.
+    pub fn set_public_files_aside(&mut self, epoch: u32) {
+        for name in list_epoch_file_names() {
+            if let Some(entry) = self.files.get(name).copied() {
+                let earlier_name = format_earlier_name(epoch, name);
+                self.files.entry(earlier_name).or_insert(entry);
+            }
+        }
+    }
+
+    /// Adds the public files of the epochs that `vumara recover install` has replaced.
+    pub fn add_earlier_epochs(&mut self, cluster: &ClusterConfig) -> Result<()> {
+        for entry in fs::read_dir(cluster.path.with_file_name("."))? {
+            let directory = entry?.path();
+            let name = directory.file_name().unwrap_or_default().to_string_lossy();
+            let suffix = name.strip_prefix(ClusterDirectory::EPOCH_BACKUP_PREFIX);
+            let Some(epoch) = suffix.and_then(|it| it.parse().ok()) else {
+                continue;
+            };
+            // A damaged copy must not replace a saved one.
+            let is_intact = ClusterConfig::load_installed(&directory).is_ok_and(|it| {
+                it.cluster_id == cluster.cluster_id
+                    && it.load_known_layout().is_ok()
+                    && it.load_genesis().is_ok()
+            });
+            for name in list_epoch_file_names().filter(|_| is_intact) {
+                self.add_file(&format_earlier_name(epoch, name), &directory.join(name))?;
+            }
+        }
+        let is_earlier = |name: &&String| name.starts_with(ClusterDirectory::EPOCH_BACKUP_PREFIX);
+        let names = Vec::from_iter(self.files.keys().filter(is_earlier).cloned());
+        (names.iter()).try_for_each(|name| self.check_saved_file(name))
     }
 
     pub fn add_replica_files(

@@ -29,3 +29,20 @@ const PUBLIC_FILES: [&str; 5] = [
     ClusterDirectory::STATEMENTS_FILE,
     RECORDS_FILE,
 ];
+
+/// Lists the files that are needed to read an epoch's part of an audit log.
+fn list_epoch_file_names() -> impl Iterator<Item = &'static str> {
+    use ClusterDirectory as Files;
+    [
+        Files::CLUSTER_FILE,
+        Files::LAYOUT_FILE,
+        Files::GENESIS_FILE,
+        Files::CHANGES_FILE,
+    ]
+    .into_iter()
+}
+
+/// Returns where the file `name` is kept once the files of `epoch` have replaced it.
+fn format_earlier_name(epoch: u32, name: &str) -> String {
+    format!("{}{epoch}/{name}", ClusterDirectory::EPOCH_BACKUP_PREFIX)
+}

@@ -21,7 +21,10 @@ use vumara_storage::Salvage;
 
 use super::audit_log::parse_segment_name;
 use super::store::{Store, compute_digest, create_private_directory, install_file};
-use super::{PROGRAM_DIRECTORY, PROVISIONING_FILE, PUBLIC_FILES, REPLICA_FILE, REPLICA_KEY_FILE};
+use super::{
+    PROGRAM_DIRECTORY, PROVISIONING_FILE, PUBLIC_FILES, REPLICA_FILE, REPLICA_KEY_FILE,
+    format_earlier_name, list_epoch_file_names,
+};
 use crate::diagnostic::get_stdout;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -70,6 +73,13 @@ fn list_sources(arguments: &RestoreArguments, faults: &mut Vec<String>) -> Resul
             index.cluster_id,
             index.epoch
         );
+        // The saved segments need the saved files.
+        let has_segments = sources.keys().any(|it| parse_segment_name(it).is_some());
+        for name in list_epoch_file_names().filter(|_| has_segments && current.epoch > index.epoch)
+        {
+            let source = sources.get(name).cloned();
+            sources.extend(source.map(|it| (format_earlier_name(current.epoch, name), it)));
+        }
         // A recovery may have discarded changes.
         sources.remove(ClusterDirectory::CHANGES_FILE);
         let paths = PUBLIC_FILES.map(|name| (name, current.path.with_file_name(name)));
@@ -273,7 +283,7 @@ pub fn run_restore(arguments: RestoreArguments) -> Result<()> {
         }
     }
     let release = (replica.is_some() && !arguments.offline)
-        .then(|| ClusterRelease::fetch(&mut cluster))
+        .then(|| ClusterRelease::fetch_with_retries(&mut cluster))
         .flatten();
     let pin = match &release {
         Some(release) => add_current_program(cluster.epoch, release, &mut sources)?,

@@ -81,11 +81,15 @@ pub fn run_backup(arguments: BackupArguments) -> Result<()> {
     }
     let mut update = Update::new(&store, index.files.clone());
     let mut add_files = || {
+        if replica.is_none() && !is_same_epoch {
+            update.set_public_files_aside(cluster.epoch);
+        }
         update.add_public_files(&mut cluster, replica.as_ref(), is_same_epoch)?;
         if let Some(config) = &replica {
             update.add_replica_files(&cluster, config, &replica_file)?;
             return update.add_programs(PROGRAM_DIRECTORY, &directory.join(PROGRAM_DIRECTORY));
         }
+        update.add_earlier_epochs(&cluster)?;
         update.add_key_files(&cluster, directory)?;
         let default_log = directory.join(AUDIT_DIRECTORY);
         update.add_audit_log(&cluster, arguments.log.as_ref().unwrap_or(&default_log))

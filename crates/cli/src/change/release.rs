@@ -128,7 +128,7 @@ fn wait_for_statement(
         }
         ensure!(
             Instant::now() < deadline,
-            "the program is not staged, or has not passed its trial"
+            "the program is not staged, or has not passed its trial, which follows the first checkpoint after a change"
         );
         thread::sleep(RETRY_INTERVAL);
     }

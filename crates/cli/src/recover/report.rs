@@ -95,6 +95,10 @@ pub fn write_report(output: &mut impl Write, report: &RecoveryReport) -> Result<
     write_stops(output, &report.stops)?;
     match report.may_have_lost_answers {
         true => writeln!(output, "{LOST_ANSWER_STEPS}")?,
+        false if report.has_plain_survivor => writeln!(
+            output,
+            "No answer is lost, even if 2 replicas were faulty, unless a replica has run since its data directory was copied."
+        )?,
         false => writeln!(output, "No answer is lost, even if 2 replicas were faulty.")?,
     }
     Ok(write_switch_losses(output, &report.switch_losses)?)

@@ -146,7 +146,7 @@ fn pin_program(
     program: &Path,
 ) -> Result<Digest> {
     let (digest, _) = installation.programs.stage_program(program, usize::MAX)?;
-    let release = ClusterRelease::fetch(&mut cluster);
+    let release = ClusterRelease::fetch_with_retries(&mut cluster);
     installation.pin_program(digest, release.map_or(0, |it| it.get_upgrade_number()))?;
     Ok(digest)
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use vumara_config::ClusterConfig;
@@ -14,6 +14,8 @@ use vumara_service::{Shutdown, fetch_later_statements, store_statements};
 const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The time between two requests to all replicas.
 const FETCH_INTERVAL: Duration = Duration::from_secs(1);
+/// A previous epoch may still be running, and confirm an outdated configuration.
+const RELOAD_INTERVAL: Duration = Duration::from_secs(60);
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Calls `run_observer` on another thread, unless or until the selected program replaces this
@@ -33,10 +35,19 @@ pub fn follow_upgrades(
         let (result, has_successor) = thread::scope(|scope| {
             let observer = scope.spawn(|| run_observer(&stop));
             let is_running = || !shutdown.is_requested() && !observer.is_finished();
-            let mut has_successor = false;
+            let (mut has_successor, mut confirmed) = (false, None);
             while is_running() && !has_successor {
+                // Loading verifies every change.
+                let (cluster, loaded_at) = match confirmed.take() {
+                    Some((cluster, loaded_at)) => (Ok(cluster), loaded_at),
+                    None => (load_cluster(), Instant::now()),
+                };
+                let keep_cluster = |cluster| {
+                    confirmed =
+                        (loaded_at.elapsed() < RELOAD_INTERVAL).then_some((cluster, loaded_at));
+                };
                 // The audit log must not depend on this, so every failure is only retried.
-                has_successor = (poll_replicas(load_cluster(), log_directory, &is_running))
+                has_successor = (poll_replicas(cluster, log_directory, &is_running, keep_cluster))
                     .inspect_err(|error| tracing::debug!(%error, "cannot follow an upgrade"))
                     .unwrap_or(false);
             }
@@ -85,10 +96,12 @@ fn has_other_program(
 }
 
 /// Waits for one interval, asks the replicas, and returns whether another program is selected.
+/// Passes `cluster` to `keep_cluster` if 3 replicas have signed with its keys.
 fn poll_replicas(
     cluster: Result<ClusterConfig>,
     log_directory: &Path,
     is_running: &dyn Fn() -> bool,
+    keep_cluster: impl FnOnce(ClusterConfig),
 ) -> Result<bool> {
     let (sender, receiver) = mpsc::channel();
     // It is not joined, so that a stalled replica delays no shutdown.
@@ -108,5 +121,8 @@ fn poll_replicas(
     };
     let installation = Installation::open_for_observer(log_directory, &cluster);
     installation.follow_release(&cluster, &release, ProgramState::Usable)?;
+    if !release.running_digests.is_empty() {
+        keep_cluster(cluster);
+    }
     Ok(installation.find_successor()?.0.is_some())
 }

@@ -136,6 +136,10 @@ impl FileSystem for FaultyDisk<Arc<dyn FileSystem>> {
         self.inner.rename_file(source, destination)
     }
 
+    fn link_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        self.inner.link_file(source, destination)
+    }
+
     fn remove_file(&self, path: &Path) -> io::Result<()> {
         self.inner.remove_file(path)
     }

@@ -1,5 +1,6 @@
 //! What the incoming program does before it starts its threads.
 
+use std::fs::File;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::AsFd;
@@ -11,9 +12,7 @@ use vumara_consensus::{LogRecord, UpgradeStart, encode_log_records};
 use vumara_execution::{import_snapshot, read_snapshot_changes};
 use vumara_protocol::{Batch, SnapshotImage, UpgradeCertificate};
 use vumara_service::upgrade::{Installation, Predecessor};
-use vumara_storage::{DataDirectory, FileSystem, Identity, LogOptions};
-
-use crate::persistence::save_snapshot;
+use vumara_storage::{DataDirectory, FileSystem, Identity};
 
 /// The upgrade that has started this release.
 pub struct LastUpgrade {
@@ -21,9 +20,28 @@ pub struct LastUpgrade {
     pub certificate: UpgradeCertificate,
     /// See [`UpgradeStart::is_admitted`]. No other process has had the data directory in between.
     pub is_admitted: bool,
+    /// The converted state, if this process has imported it.
+    state: Option<SnapshotImage>,
 }
 
-/// Replaces the outgoing release's log and snapshots with the content of a pending record. Nothing
+impl LastUpgrade {
+    /// Returns the state at the upgrade, for a directory without a snapshot. Devices would wait while
+    /// the conversion wrote one, so until the replica runs, only the record has that state.
+    pub fn take_state(&mut self, installation: &Installation) -> Option<SnapshotImage> {
+        self.state.take().or_else(|| {
+            (installation.salvage_records().into_iter())
+                .filter(|record| record.certificate.statement == self.certificate.statement)
+                .find_map(|record| convert_state(&record.certificate, record.snapshot?).ok())
+        })
+    }
+}
+
+fn convert_state(certificate: &UpgradeCertificate, bytes: Vec<u8>) -> Result<SnapshotImage> {
+    let image = SnapshotImage::new(certificate.statement.checkpoint.batch, bytes);
+    import_snapshot(image).context("cannot convert the outgoing release's state")
+}
+
+/// Replaces the outgoing release's files with a log that continues a pending record. Nothing
 /// is signed before the record is complete, so after a crash this starts again from the beginning.
 ///
 /// Returns the epoch's last upgrade.
@@ -39,18 +57,15 @@ pub fn import_pending_upgrade(
             return Ok(complete.map(|(record, _)| LastUpgrade {
                 certificate: record.certificate,
                 is_admitted: false,
+                state: None,
             }));
         }
     };
     let last_batch = record.certificate.statement.checkpoint.batch;
-    let image = (record.snapshot)
-        .map(|bytes| import_snapshot(SnapshotImage::new(last_batch, bytes)))
-        .transpose()
-        .context("cannot convert the outgoing release's state")?;
+    let state = (record.snapshot)
+        .map(|bytes| convert_state(&record.certificate, bytes))
+        .transpose()?;
     let mut directory = DataDirectory::clear_for_upgrade(file_system, data_directory, identity)?;
-    if let Some(image) = &image {
-        save_snapshot(&directory.get_snapshot_store(), image)?;
-    }
     let start = LogRecord::create_release_start(last_batch, record.is_history_lost);
     // Only observers need these batches, so one of a later format is left out.
     let batches = (record.batches.iter().rev())
@@ -65,18 +80,21 @@ pub fn import_pending_upgrade(
         encoded_records.push(bytes);
     }
     let encoded_records: Vec<_> = encoded_records.iter().map(Vec::as_slice).collect();
-    directory.create_log(LogOptions::default(), last_batch.tick, &encoded_records)?;
-    installation.complete_upgrade(&record.certificate)?;
+    directory.convert_for_upgrade(last_batch.tick, &encoded_records, || {
+        installation.complete_upgrade(&record.certificate)
+    })?;
+    installation.delete_pending_record()?;
     tracing::info!(
         configuration_number = record.certificate.statement.number,
         height = last_batch.height,
-        has_state = image.is_some(),
+        has_state = state.is_some(),
         "the data directory is converted"
     );
     Ok(Some(LastUpgrade {
         certificate: record.certificate,
         is_admitted: Predecessor::read_environment() == Some(Predecessor::Admitted)
             && !record.is_history_lost,
+        state,
     }))
 }
 
@@ -96,5 +114,10 @@ pub(crate) fn create_upgrade_start(
 pub(crate) fn take_inherited_listener(address: SocketAddr) -> Option<mio::net::TcpListener> {
     Predecessor::read_environment()?;
     let listener = TcpListener::from(io::stdin().as_fd().try_clone_to_owned().ok()?);
-    (listener.local_addr().ok()? == address).then(|| mio::net::TcpListener::from_std(listener))
+    if listener.local_addr().ok()? != address {
+        return None;
+    }
+    // Otherwise the port would stay open after this listener is dropped.
+    _ = File::open("/dev/null").map(rustix::stdio::dup2_stdin);
+    Some(mio::net::TcpListener::from_std(listener))
 }

@@ -15,8 +15,9 @@
 //! - **Restart:** With the certificate, a replica syncs that state to `data/upgrade-pending`, and
 //!   executes the program. It keeps its process identifier and its device listener. Devices
 //!   reconnect.
-//! - **Conversion:** The new program replaces the log and the snapshots with that file's content,
-//!   and signs nothing until it has finished. After a crash it starts over.
+//! - **Conversion:** The new program deletes the snapshots, replaces the log, and keeps that file as
+//!   `upgrade-source`. It signs nothing until it has finished, and after a crash it starts over. It
+//!   writes the converted snapshot while it runs.
 //!
 //! A replica that was voting skips the start-up rule, because no earlier process of it can have
 //! signed a later tick.
@@ -50,8 +51,8 @@ use crate::persistence::get_storage_identity;
 use crate::status::StatusBoard;
 pub use import::{LastUpgrade, import_pending_upgrade};
 pub(crate) use import::{create_upgrade_start, take_inherited_listener};
-pub(crate) use trial::TrialThread;
 pub use trial::{ProgramDescription, try_state};
+pub(crate) use trial::{TrialProcess, TrialThread};
 
 /// Also the time between two requests for the certificate near the last tick.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -147,6 +148,7 @@ pub(crate) fn create_channels() -> (NodeChannels, UpgraderChannels) {
 pub(crate) struct Upgrader {
     pub replica: ReplicaId,
     pub installation: Installation,
+    pub trial_process: TrialProcess,
     /// See [`crate::Hooks::create_successor`].
     pub create_successor: Option<Box<CreateSuccessor>>,
     pub channels: UpgraderChannels,
@@ -275,6 +277,7 @@ impl Upgrader {
             true => Predecessor::Admitted,
             false => Predecessor::Unadmitted,
         };
+        let _guard = self.trial_process.stop_trials();
         Err(execute_program(command, digest, predecessor))
     }
 }

@@ -5,13 +5,15 @@
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::io::{Read, Seek, Write};
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
 use rustix::process::{Pid, setpriority_process};
 use serde::{Deserialize, Serialize};
 use vumara_change::KeySchedule;
@@ -35,9 +37,24 @@ const DIRECTORY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// For each of the two commands, which run at the lowest priority.
 const TRIAL_TIMEOUT: Duration = Duration::from_secs(60);
+/// A failure may be transient, such as a full disk. The delay doubles with each one.
+const RETRY_DELAYS: RangeInclusive<Duration> = Duration::from_secs(5)..=Duration::from_secs(600);
 const LOWEST_PRIORITY: i32 = 19;
 /// How much of a command's output is read.
 const MAX_OUTPUT_BYTES: u64 = 2 << 10;
+
+/// The last command that the trial thread has started. Clones share it.
+#[derive(Clone, Default)]
+pub(crate) struct TrialProcess(Arc<Mutex<Option<Child>>>);
+
+impl TrialProcess {
+    /// Ends the command, which would outlive an `exec`. None starts until the result is dropped.
+    pub(super) fn stop_trials(&self) -> impl Sized {
+        let mut command = self.0.lock();
+        _ = command.as_mut().map(Child::kill);
+        command
+    }
+}
 
 /// What `vumara upgrade describe` prints, as JSON. A later release may add fields.
 #[derive(Debug, Serialize, Deserialize)]
@@ -86,6 +103,7 @@ pub(crate) struct TrialThread {
     pub cluster: ClusterConfig,
     pub identity: Identity,
     pub programs: ProgramStore,
+    pub process: TrialProcess,
     pub snapshots: SnapshotStore,
     pub schedule: Arc<KeySchedule>,
     pub report: SharedUpgradeReport,
@@ -93,9 +111,10 @@ pub(crate) struct TrialThread {
 }
 
 impl TrialThread {
-    /// A result lasts until its file or the configuration changes.
+    /// A result lasts until its file or the configuration changes, or a failed trial is repeated.
     pub fn run(self, shutdown: &Shutdown) -> Result<()> {
         let (mut trials, mut listed_at) = (BTreeMap::<Digest, TrialStatus>::new(), Instant::now());
+        let (mut retries, mut unsuitable_height) = (BTreeMap::new(), None);
         self.publish_trials(&trials);
         while !shutdown.is_requested() {
             thread::sleep(SHUTDOWN_POLL_INTERVAL);
@@ -115,16 +134,31 @@ impl TrialThread {
             if trials.len() < trial_count {
                 self.publish_trials(&trials);
             }
+            retries.retain(|digest, _| trials.get(digest).is_some_and(|it| it.result.is_err()));
             for (program_digest, file_stamp) in programs {
+                let retry: Option<(Instant, Duration)> = retries.get(&program_digest).copied();
+                let is_due = !trials.contains_key(&program_digest)
+                    || retry.is_some_and(|(failed_at, delay)| failed_at.elapsed() >= delay);
                 // This also verifies the program of a scheduled upgrade ahead of its last tick.
                 let program = self.programs.find_program(program_digest);
-                if !trials.contains_key(&program_digest)
+                if is_due
                     && let Some(result) = self
-                        .try_program(program_digest, program, number, shutdown)
+                        .try_program(
+                            program_digest,
+                            program,
+                            number,
+                            &mut unsuitable_height,
+                            shutdown,
+                        )
                         .transpose()
                 {
                     let result = result.map_err(|error| format!("{error:#}"));
                     tracing::info!(%program_digest, ?result, "a staged program has had its trial");
+                    let delay = retry.map_or(*RETRY_DELAYS.start(), |it| 2 * it.1);
+                    retries.insert(
+                        program_digest,
+                        (Instant::now(), delay.min(*RETRY_DELAYS.end())),
+                    );
                     let trial = TrialStatus {
                         program_digest,
                         file_stamp,
@@ -156,12 +190,14 @@ impl TrialThread {
         (self.status).update_upgrade(|status| status.trials = trials.values().cloned().collect());
     }
 
-    /// Returns `None` until configuration `number` is in force, and a snapshot has it.
+    /// Returns `None` until configuration `number` is in force, and a snapshot in this release's
+    /// format has it. `unsuitable_height` is that of the last snapshot that did not.
     fn try_program(
         &self,
         program_digest: Digest,
         program: Option<PathBuf>,
         number: u32,
+        unsuitable_height: &mut Option<u64>,
         shutdown: &Shutdown,
     ) -> Result<Option<Release>> {
         let status = self.status.get_status();
@@ -173,14 +209,27 @@ impl TrialThread {
         }
         let program =
             program.context("the file is unreadable, or does not have the digest in its name")?;
-        let stored = self.snapshots.load_newest_snapshot()?;
-        let image = choose_start_snapshot(stored.map(decode_snapshot).transpose()?, &self.cluster)?;
-        if read_snapshot_chain(&image, &self.identity.cluster)
-            .is_none_or(|it| it.number() != number)
-        {
+        let height = self.snapshots.list_heights()?.pop();
+        if height.is_some() && height == *unsuitable_height {
             return Ok(None);
         }
-        let output = run_command(&program, &["describe".as_ref()], &[], shutdown)?;
+        let stored = self.snapshots.load_newest_snapshot()?;
+        let image = choose_start_snapshot(stored.map(decode_snapshot).transpose()?, &self.cluster)?;
+        // The first snapshots after a restart from release 0.3.0 or earlier cannot be exported.
+        if (image.bytes.first()).is_none_or(|version| !STATE_VERSIONS.contains(version))
+            || read_snapshot_chain(&image, &self.identity.cluster)
+                .is_none_or(|it| it.number() != number)
+        {
+            *unsuitable_height = height;
+            return Ok(None);
+        }
+        let output = run_command(
+            &self.process,
+            &program,
+            &["describe".as_ref()],
+            &[],
+            shutdown,
+        )?;
         let description: ProgramDescription = serde_json::from_str(&output).context(
             "`upgrade describe` has printed no description, so this is no Vumara program",
         )?;
@@ -208,27 +257,29 @@ impl TrialThread {
             "--config".as_ref(),
             self.config_path.as_os_str(),
         ];
-        run_command(&program, &arguments, &input, shutdown)?;
+        run_command(&self.process, &program, &arguments, &input, shutdown)?;
         Ok(Some(release))
     }
 }
 
 /// Runs `program upgrade ARGUMENTS` with `input`, and returns the start of its standard output.
 fn run_command(
+    process: &TrialProcess,
     program: &Path,
     arguments: &[&OsStr],
     input: &[u8],
     shutdown: &Shutdown,
 ) -> Result<String> {
     // Unlike pipes, files block neither side.
-    let [mut stdin, stdout, stderr] = [
-        tempfile::tempfile()?,
-        tempfile::tempfile()?,
-        tempfile::tempfile()?,
-    ];
+    let create_file = || {
+        tempfile::tempfile()
+            .with_context(|| format!("cannot write to {}", tempfile::env::temp_dir().display()))
+    };
+    let [mut stdin, stdout, stderr] = [create_file()?, create_file()?, create_file()?];
     stdin.write_all(input)?;
     stdin.rewind()?;
-    let mut child = (Command::new(program).arg("upgrade").args(arguments))
+    let mut running = process.0.lock();
+    let child = (Command::new(program).arg("upgrade").args(arguments))
         .stdin(stdin)
         .stdout(Stdio::from(stdout.try_clone()?))
         .stderr(Stdio::from(stderr.try_clone()?))
@@ -236,8 +287,15 @@ fn run_command(
         .context("cannot execute the program")?;
     // It fails only if the child has ended.
     _ = setpriority_process(Some(Pid::from_child(&child)), LOWEST_PRIORITY);
+    // The trial holds a second copy of the state. If memory runs out, it ends instead of the replica.
+    _ = std::fs::write(format!("/proc/{}/oom_score_adj", child.id()), "1000");
+    *running = Some(child);
+    drop(running);
     let deadline = Instant::now() + TRIAL_TIMEOUT;
     let exit_status = loop {
+        thread::sleep(EXIT_POLL_INTERVAL);
+        let mut running = process.0.lock();
+        let child = running.as_mut().expect("it was just stored");
         if let Some(exit_status) = child.try_wait()? {
             break exit_status;
         } else if Instant::now() >= deadline || shutdown.is_requested() {
@@ -248,7 +306,6 @@ fn run_command(
                 arguments[0].display()
             );
         }
-        thread::sleep(EXIT_POLL_INTERVAL);
     };
     let read_output = |mut file: std::fs::File| {
         let mut bytes = Vec::new();

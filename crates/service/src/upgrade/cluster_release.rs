@@ -21,6 +21,7 @@ use crate::fetch_links;
 
 /// For connecting to one replica, and for its response.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(1_000);
+const MAX_ATTEMPT_COUNT: usize = 3;
 const RUNNING_PREFIX: &str = "running ";
 
 /// Returns the statement that a replica runs `program_digest` after the upgrade `upgrade_number`.
@@ -66,6 +67,11 @@ impl ClusterRelease {
             release = Self::from_reports(cluster, &reports);
         }
         release
+    }
+
+    /// Like [`Self::fetch`], for a command, which does not ask again later.
+    pub fn fetch_with_retries(cluster: &mut ClusterConfig) -> Option<Self> {
+        (0..MAX_ATTEMPT_COUNT).find_map(|_| Self::fetch(cluster))
     }
 
     /// Returns the number of the last upgrade, or 0.

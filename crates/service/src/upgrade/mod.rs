@@ -18,7 +18,7 @@ use anyhow::{Context, Error, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vumara_config::ClusterConfig;
 use vumara_protocol::{Digest, UpgradeCertificate};
-use vumara_storage::{FileSystem, Identity, UpgradeFile};
+use vumara_storage::{FileSystem, Identity, StorageError, UpgradeFile};
 
 pub use cluster_release::{ClusterRelease, create_running_statement, fetch_upgrade_report};
 pub use pin::Pin;
@@ -188,9 +188,16 @@ impl Installation {
     }
 
     /// Durably records that the other files belong to the release that `certificate` has started.
-    pub fn complete_upgrade(&self, certificate: &UpgradeCertificate) -> Result<()> {
+    /// A pending record overrides that until [`Self::delete_pending_record`].
+    pub fn complete_upgrade(&self, certificate: &UpgradeCertificate) -> Result<(), StorageError> {
         let record = UpgradeRecord::from_certificate(certificate);
-        Ok(self.file.write_complete_record(&borsh::to_vec(&record)?)?)
+        let bytes = borsh::to_vec(&record).expect("encoding into a vector cannot fail");
+        self.file.write_complete_record(&bytes)
+    }
+
+    /// Ends the conversion, durably.
+    pub fn delete_pending_record(&self) -> Result<()> {
+        Ok(self.file.delete_pending_record()?)
     }
 
     /// Durably writes `record` as pending. Every later start then runs its program.

@@ -150,3 +150,25 @@ impl ProgramStore {
         Ok((digest, stamp))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_programs_that_were_staged_last_are_listed() {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, source) = (
+            ProgramStore::new(directory.path()),
+            directory.path().join("source"),
+        );
+        let mut staged = Vec::new();
+        for index in 0..2 * MAX_PROGRAM_COUNT {
+            // File times advance with the kernel's tick.
+            std::thread::sleep(std::time::Duration::from_millis(20));
+            fs::write(&source, index.to_string()).unwrap();
+            staged.insert(0, store.stage_program(&source, usize::MAX).unwrap());
+        }
+        assert_eq!(store.list_programs(), staged[..MAX_PROGRAM_COUNT]);
+    }
+}

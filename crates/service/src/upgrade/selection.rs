@@ -221,7 +221,7 @@ impl Installation {
                 is_history_lost: true,
                 ..UpgradeRecord::from_certificate(certificate)
             }),
-            Role::Observer => self.complete_upgrade(certificate),
+            Role::Observer => Ok(self.complete_upgrade(certificate)?),
         }?;
         Ok(true)
     }

@@ -21,7 +21,7 @@ const FETCH_INTERVAL_US: Micros = 500 * MILLISECOND;
 const STALL_TIMEOUT_US: Micros = 250 * MILLISECOND;
 /// A connection and the request.
 const FETCH_HOP_COUNT: u64 = 4;
-/// The mean time to execute the incoming program and open its files, without the snapshot's write.
+/// The mean time to execute the incoming program and open its files.
 const EXECUTION_START_US: Micros = 60 * MILLISECOND;
 
 #[derive(Default)]
@@ -133,14 +133,12 @@ impl Host {
 
     pub(super) fn begin_conversion(&mut self, world: &mut World, is_admitted: bool) {
         let start_us = world.draw_duration(EXECUTION_START_US);
-        // On a full disk the program exits, and starts over once there is space.
-        self.conversion =
-            (begin_write(self.id, world, world.config.snapshot_us).ok()).map(|written_at| {
-                Conversion {
-                    ends_at: written_at + start_us,
-                    is_admitted,
-                }
-            });
+        // On a full disk the program exits, and starts over once there is space. The record has the
+        // state, so nothing waits for the converted snapshot.
+        self.conversion = (begin_write(self.id, world, 0).ok()).map(|written_at| Conversion {
+            ends_at: written_at + start_us,
+            is_admitted,
+        });
         world.is_upgrading[self.id.index()] &= self.conversion.is_some();
     }
 

@@ -287,12 +287,21 @@ fn device_keeps_the_deadline_while_one_of_its_3_replicas_has_an_unpublished_key(
     assert_no_deadline_is_missed(run_seed(1_040_019_677));
 }
 
-/// No tick is ordered while each replica writes the last checkpoint, the record and the converted state.
+#[test]
+fn upgrade_keeps_the_deadline_if_a_snapshot_takes_300_ms() {
+    assert_upgrade_keeps_deadline(300 * MILLISECOND);
+}
+
+/// No tick is ordered while each replica writes the last checkpoint, and then the record.
 #[test]
 #[should_panic(expected = "the deadline is missed")]
-fn upgrade_keeps_the_deadline_if_a_snapshot_takes_300_ms() {
+fn upgrade_keeps_the_deadline_if_a_snapshot_takes_500_ms() {
+    assert_upgrade_keeps_deadline(500 * MILLISECOND);
+}
+
+fn assert_upgrade_keeps_deadline(snapshot_us: u64) {
     let mut cluster = Cluster::start_scripted(Config {
-        snapshot_us: 300 * MILLISECOND,
+        snapshot_us,
         ..create_site_config(20, &[])
     });
     cluster.simulation.start_upgrade();

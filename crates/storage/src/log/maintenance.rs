@@ -92,7 +92,7 @@ impl SegmentManager {
         while self.manifest.get_end_segment() < end_segment {
             files.push(
                 self.manifest
-                    .create_segment(&self.volume, self.next_file_id)?,
+                    .create_segment(&self.volume, self.next_file_id, &[])?,
             );
             self.manifest.file_ids.push(self.next_file_id);
             self.next_file_id += 1;

@@ -98,13 +98,19 @@ impl Manifest {
         format!("log-{}-{file_id}", self.generation)
     }
 
-    /// Creates and syncs a segment file of unwritten sectors.
-    pub fn create_segment(&self, volume: &Volume, file_id: u64) -> Result<NamedFile, StorageError> {
+    /// Creates and syncs a segment file of `sectors`, followed by unwritten ones.
+    pub fn create_segment(
+        &self,
+        volume: &Volume,
+        file_id: u64,
+        sectors: &[u8],
+    ) -> Result<NamedFile, StorageError> {
         let segment_bytes = self.get_segment_bytes();
         let fill = vec![FILL_BYTE; BULK_WRITE_BYTES.min(segment_bytes)];
-        let pieces = (0..segment_bytes)
+        let unwritten = (sectors.len()..segment_bytes)
             .step_by(fill.len())
             .map(|offset| &fill[..fill.len().min(segment_bytes - offset)]);
+        let pieces = sectors.chunks(BULK_WRITE_BYTES).chain(unwritten);
         volume.write_bulk_file(&self.format_file_name(file_id), 0, pieces)
     }
 }

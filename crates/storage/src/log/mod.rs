@@ -318,11 +318,7 @@ pub(crate) fn create_log(
         .seal_sectors(manifest.derive_sector_seed(volume), 0)
         .chunks(manifest.get_segment_bytes());
     for file_id in 0..pieces.len().max(1) as u64 {
-        let file = manifest.create_segment(volume, file_id)?;
-        if let Some(piece) = pieces.next() {
-            file.write_at(0, piece)?;
-            file.sync()?;
-        }
+        manifest.create_segment(volume, file_id, pieces.next().unwrap_or_default())?;
         manifest.file_ids.push(file_id);
     }
     volume.sync_names()?;

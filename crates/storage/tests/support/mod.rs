@@ -39,6 +39,8 @@ pub struct Disk {
     /// Operations fail once this reaches zero.
     pub remaining_operations: Option<u32>,
     pub sync_count: usize,
+    /// The caller of each sync of a file or a directory.
+    pub syncing_threads: Vec<thread::ThreadId>,
     /// How long the sync of a file takes.
     pub sync_duration: Duration,
 }
@@ -103,6 +105,7 @@ impl FileSystem for MemoryFileSystem {
     fn sync_directory(&self, _: &Path) -> io::Result<()> {
         let mut disk = self.begin_operation()?;
         disk.durable_names = disk.names.clone();
+        disk.syncing_threads.push(thread::current().id());
         Ok(())
     }
 
@@ -129,6 +132,15 @@ impl FileSystem for MemoryFileSystem {
         let index = disk.names.remove(source).ok_or(io::ErrorKind::NotFound)?;
         disk.names.insert(destination.to_owned(), index);
         Ok(())
+    }
+
+    fn link_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        let mut disk = self.begin_operation()?;
+        let index = *disk.names.get(source).ok_or(io::ErrorKind::NotFound)?;
+        match disk.names.insert(destination.to_owned(), index) {
+            None => Ok(()),
+            Some(_) => panic!("destination={destination:?} exists"),
+        }
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
@@ -174,6 +186,7 @@ impl File for MemoryFile {
         thread::sleep(sync_duration);
         let mut disk = self.0.begin_operation()?;
         disk.sync_count += 1;
+        disk.syncing_threads.push(thread::current().id());
         let inode = &mut disk.inodes[self.1];
         inode.durable.resize(inode.visible.len(), 0);
         let sectors =

@@ -299,6 +299,15 @@ impl FileSystem for PowerLossFileSystem {
         Ok(())
     }
 
+    fn link_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        let _power = self.0.power.read();
+        let inode = self.0.find_inode(source, false)?;
+        fs::hard_link(source, destination)?;
+        self.0.inodes.lock().insert(destination.to_owned(), inode);
+        self.record_name_change(NameUndo::Created(destination.to_owned()));
+        Ok(())
+    }
+
     fn remove_file(&self, path: &Path) -> io::Result<()> {
         let _power = self.0.power.read();
         let inode = self.0.find_inode(path, false)?;
