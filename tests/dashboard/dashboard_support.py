@@ -34,6 +34,7 @@ with_long_lifetimes = pytest.mark.parametrize(
     [PARAMETERS + "report_max_age_ms = 60000\nconfirmation_window_ms = 3600000\n"],
     ids=["long"],
 )
+SMALL_SCREEN = {"width": 1280, "height": 720}
 RUNNING_PATH = [0, 2, 4, 6, 8, 10]
 CLOSURE_COLOR = [0x1F, 0x62, 0xD6]
 COUNT_PIXELS = """color => {

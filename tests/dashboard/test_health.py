@@ -6,8 +6,10 @@ import socket
 
 import pytest
 from dashboard_support import (
+    SMALL_SCREEN,
     create_deadlock,
     fetch_api,
+    search_for,
     wait_until,
 )
 from local_cluster import TIMEOUT_S
@@ -57,6 +59,11 @@ def test_marks_lying_replicas_and_shows_the_true_state(cluster, page):
         [re.compile("^2"), re.compile("^5")]
     )
     expect(page.locator("#stale-banner")).to_be_hidden()
+    # Without requests they lose no further votes.
+    expect(page.locator("#margin")).to_have_text("Fault margin 2 of 2")
+    expect(rows.filter(has_text="● was outvoted")).to_have_text(
+        [re.compile("^2"), re.compile("^5")]
+    )
 
 
 def test_shows_device_ports_that_the_observer_cannot_reach(cluster, request):
@@ -68,6 +75,7 @@ def test_shows_device_ports_that_the_observer_cannot_reach(cluster, request):
         page = request.getfixturevalue("page")
         expect(page.locator("#margin")).to_have_text("Devices reach fewer than 3 replicas")
         expect(page.locator("#replicas td.warning")).to_have_text(["○ not serving"] * 5)
+        expect(page.locator("#replicas h2")).to_contain_text("7 respond, 2 serving, 3 needed")
         expect(page.locator("#replicas")).to_contain_text(f"Replica 4: device port {address}")
 
 
@@ -81,3 +89,15 @@ def test_becomes_stale_when_the_observer_hangs_or_is_gone(observer, page):
         expect(page.locator("#margin")).to_have_text("Fault margin unknown")
         expect(page).to_have_title(re.compile("^STALE"))
         observer.send_signal(signal.SIGCONT)
+
+
+def test_a_selection_during_an_outage_names_its_item_and_the_cause(observer, page):
+    page.set_viewport_size(SMALL_SCREEN)
+    selection, cause = page.locator("#selection"), "The observer does not respond."
+    observer.send_signal(signal.SIGSTOP)
+    for query, title in [("West", "Block West"), ("1", "Train 1")]:
+        search_for(page, query)
+        expect(selection.locator("h2 span")).to_have_text(title)
+        expect(selection.locator("p")).to_have_text(f"Its state is unknown. {cause}")
+    observer.send_signal(signal.SIGCONT)
+    expect(selection).to_contain_text("Train 1Not registered")

@@ -1,6 +1,7 @@
 """What the dashboard's map draws, and what a click on it selects."""
 
 import cmath
+import copy
 import re
 
 import pytest
@@ -11,6 +12,7 @@ from dashboard_support import (
     PARALLEL_LAYOUT,
     READ_COLUMN,
     READ_FRAME,
+    SMALL_SCREEN,
     SPEED_LIMIT_COLOR,
     impose_restrictions,
     measure_distance,
@@ -138,7 +140,7 @@ def test_a_flag_is_nearest_to_its_train_and_a_click_selects_what_is_on_top(clust
     with cluster.connect_client() as client:
         register_trains(client, [0, 10, 20, 30])
     expect(page.locator("#counts")).to_contain_text("4 running")
-    for scale, min_flag_count in [(0.25, 2), (0.5, 2), (0.8, 2), (1.75, 4)]:
+    for scale in (0.25, 0.5, 0.8, 1.75):
         open_address(page, f"x=200&y=0&scale={scale}")
         texts, _, width, height = page.evaluate(READ_FRAME)
         flags = {
@@ -151,7 +153,7 @@ def test_a_flag_is_nearest_to_its_train_and_a_click_selects_what_is_on_top(clust
             assert min(offsets, key=abs) == offsets[train], f"train={train}, scale={scale}"
             assert all(max(abs(offset.real), abs(offset.imag)) >= 14 for offset in offsets)
             expect_click_selects(page, flag, f"Train {train}")
-        assert len(flags) >= min_flag_count, f"scale={scale}"
+        assert len(flags) == 4, f"scale={scale}"
 
     # The arrow of train 3 covers this point, which is nearest to the centre of train 2.
     open_address(page, "x=200&y=0&scale=0.2")
@@ -186,3 +188,41 @@ def test_a_train_contrasts_with_the_band_of_its_stop(cluster, page):
         open_address(page, f"x=520200&y=0&scale={scale}")
         train, band = (compute_luminance(read_pixel(page, offset)) for offset in (0, band_offset))
         assert (train + 0.05) / (band + 0.05) >= 3, f"scale={scale}"
+
+
+def create_station_layout():
+    """Adds a station in the middle of `LONG_LAYOUT`, and a block 80 km to each side of it."""
+    layout = copy.deepcopy(LONG_LAYOUT)
+    layout["blocks"][1300]["station"] = "Central Station"
+    for name, y_m in [("north", 80_000), ("south", -80_000)]:
+        ends = [{"name": f"{name}{i}", "x_m": 520_000 + 400 * i, "y_m": y_m} for i in range(2)]
+        layout["boundaries"] += ends
+        links = [[end["name"] for end in ends]]
+        layout["blocks"].append({"name": name, "length_m": 400, "links": links})
+    return layout
+
+
+@pytest.mark.parametrize("layout", [create_station_layout()], ids=["station"])
+def test_a_station_s_name_in_the_overview_hides_no_train(cluster, page):
+    page.set_viewport_size(SMALL_SCREEN)
+    with cluster.connect_client() as client:
+        register_trains(client, [5200, 5202])
+    expect(page.locator("#counts")).to_contain_text("2 running")
+    # Each of the two positions of the name has a train in its middle.
+    open_address(page, "x=520200&y=0&scale=0.0005")
+    for train, offset in enumerate([40j, -40j]):
+        expect_click_selects(page, offset, f"Train {train}")
+        assert read_pixel(page, offset) == RUNNING_COLOR
+    expect_click_selects(page, 20 + 40j, "Station Central Station")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no free position is nearest to an enclosed train"
+)
+@pytest.mark.parametrize("layout", [PARALLEL_LAYOUT], ids=["parallel"])
+def test_a_train_with_close_neighbours_on_all_sides_has_a_flag(cluster, page):
+    with cluster.connect_client() as client:
+        register_trains(client, [12, 2, 10, 14, 22])
+    expect(page.locator("#counts")).to_contain_text("5 running")
+    open_address(page, "x=600&y=0&scale=0.1")
+    assert "0" in [text[0] for text in page.evaluate(READ_FRAME)[0]]

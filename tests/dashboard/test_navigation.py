@@ -1,15 +1,19 @@
 """The dashboard's search, keys and address."""
 
+import copy
 import re
 from urllib.parse import parse_qsl, urlsplit
 
 import pytest
 from dashboard_support import (
+    LAYOUT,
     PARALLEL_LAYOUT,
     READ_FRAME,
+    SMALL_SCREEN,
     create_deadlock,
     impose_restrictions,
     open_address,
+    register_trains,
     search_for,
     with_long_lifetimes,
 )
@@ -121,3 +125,56 @@ def test_search_accepts_other_spellings(cluster, page):
     ]:
         page.get_by_label("Train, station or block").fill(query)
         assert expected in page.locator("#matches").inner_text(), f"query={query}"
+
+
+def test_an_address_needs_no_scale(page):
+    page.set_viewport_size(SMALL_SCREEN)
+    open_address(page, "x=2600&y=-30")
+    page.wait_for_url(re.compile("scale="))
+    assert "#x=2600.0&y=-30.0&" in page.url
+    assert "Depot" in [text[0] for text in page.evaluate(READ_FRAME)[0]]
+
+
+def create_punctuated_layout():
+    layout = copy.deepcopy(LAYOUT)
+    for block, name in enumerate(["H26", "H2-6", "H2-60", "A1", "A-1", "B-204"]):
+        layout["blocks"][block]["name"] = name
+    layout["blocks"][7]["station"] = "Köln-Mülheim"
+    return layout
+
+
+def read_first_match(page, query):
+    page.get_by_label("Train, station or block").fill(query)
+    return page.locator("#matches p").first.inner_text()
+
+
+with_punctuation = pytest.mark.parametrize("layout", [create_punctuated_layout()], ids=["names"])
+
+
+@with_punctuation
+def test_search_ignores_the_kind_of_a_separator(page):
+    expected = dict.fromkeys(["Köln Mülheim", "koeln - muelheim"], "Köln-Mülheim station")
+    expected |= {"köln-süd": "Köln Süd station", "h2 6": "H2-6", "h2/6": "H2-6", "h26": "H26"}
+    expected |= {"a-1": "A-1 in Köln Süd", "a1": "A1"}
+    assert {query: read_first_match(page, query) for query in expected} == expected
+
+
+@with_punctuation
+@with_long_lifetimes
+def test_search_takes_a_number_for_a_restriction_or_for_a_train_s_name(cluster, page):
+    with cluster.connect_client() as client:
+        register_trains(client, [0, 2])
+        dispatcher = client.add_dispatcher(0)
+        for command in [
+            commands.NameTrain(0, "IC 2"),
+            commands.NameTrain(2, "RE 1"),
+            commands.Impose(5, commands.StopAll()),
+        ]:
+            client.execute_command(dispatcher, command, TIMEOUT_S)
+    expect(page.locator("#stop-banner")).to_be_visible()
+    # Only trains 0 and 1 are registered.
+    expected = {"2": "Train 0 “IC 2”", "train 2": "Train 2", "1": "Train 1", "#1": "Train 1"}
+    expected |= dict.fromkeys(["#5", "restriction 5"], "#5 restriction")
+    assert {query: read_first_match(page, query) for query in expected} == expected
+    search_for(page, "#5")
+    expect(page.locator("#selection")).to_contain_text(re.compile("Restriction 5.Stop of all"))

@@ -7,6 +7,7 @@ import contextlib
 
 import pytest
 from dashboard_support import (
+    SMALL_SCREEN,
     fetch_api,
     open_address,
     open_page,
@@ -194,3 +195,96 @@ def test_a_permitted_train_that_does_not_advance_may_stand_before_an_obstacle(we
     west.set_report([create_train(0, [0, 2, 4])], block_flags="050504", time_ms=81_000)
     expect(page.locator("#selection")).to_contain_text("It has not advanced for 80 s")
     expect(page.locator("#selection")).to_contain_text("Position: unknown, perhaps W1")
+
+
+def test_a_small_screen_shows_a_train_s_own_state_and_reason_first(west, page):
+    page.set_viewport_size(SMALL_SCREEN)
+    reason = {"kind": "held", "block": 1, "holder": 1}
+    obstruction = {"reason": reason, "awaited_train": 1, "dependency": {"train": 1, "block": 1}}
+    limits = [{"block": block, "speed_kmh": 40 + block} for block in range(3)]
+    details = {"awaited_blocks": [1, 2], "speed_limits": limits}
+    train = create_train(0, [0], "waiting", reason) | {"obstruction": obstruction}
+    west.set_report([train | {"details": details}, create_train(1, [2])], block_flags="050500")
+    selection = page.locator("#selection")
+    expect(selection).to_contain_text("Last of 2 trains")
+    own_row, chain_end = selection.locator("li").first, selection.locator(".chain-end")
+    expect(own_row).to_have_text("Train 0Waiting 1 sW1 is held by train 1")
+    assert own_row.bounding_box()["y"] < chain_end.bounding_box()["y"]
+    for element in (own_row, chain_end):
+        expect(element).to_be_in_viewport(ratio=1)
+
+
+def test_a_stop_in_several_areas_takes_one_row(west, east, page):
+    page.set_viewport_size(SMALL_SCREEN)
+    stop = {"kind": "stop_train", "id": 5, "train": 0, "owner": 0}
+    west.set_report(restrictions=[stop, stop | {"id": 6}], restriction_count=2)
+    east.set_report(restrictions=[stop, stop | {"id": 6, "train": 1}], restriction_count=2)
+    expect(page.locator("#restrictions h2")).to_have_text("Restrictions4")
+    rows = page.locator("#restrictions li")
+    assert rows.all_text_contents() == [
+        "Stop of train 0#5 · dispatcher 0In west, east",
+        "Stop of train 0#6 in west · dispatcher 0",
+        "Stop of train 1#6 in east · dispatcher 0",
+    ]
+    expect(page.locator("#restrictions p")).to_have_count(0)
+    rows.first.get_by_role("button", name="east").click()
+    page.wait_for_url(f"**/#restriction={2**32 + 5}&*")
+
+
+def test_restrictions_take_the_space_of_an_empty_list_of_alarms(west, page):
+    page.set_viewport_size(SMALL_SCREEN)
+    closure = {"kind": "closure", "owner": 0, "first_block": 0, "block_count": 1}
+    closures = [closure | {"id": index, "track": {"state": "clear"}} for index in range(20)]
+    west.set_report(restrictions=closures, restriction_count=20)
+    rows = page.locator("#restrictions li")
+    expect(rows).to_have_count(20)
+    expect(rows.nth(7)).to_be_in_viewport(ratio=1)
+    alarms = [{"kind": "silent", "block": block} for block in range(3)]
+    west.set_report(restrictions=closures, restriction_count=20, alarms=alarms, alarm_count=3)
+    expect(page.locator("#alarms li").nth(2)).to_be_in_viewport(ratio=1)
+
+
+def test_a_failed_area_s_alarms_and_restrictions_are_listed_as_last_known(west, east, page):
+    page.set_viewport_size(SMALL_SCREEN)
+    closure = {"kind": "closure", "id": 7, "owner": 0, "first_block": 1, "block_count": 1}
+    railway = {"alarms": [{"kind": "disturbed", "block": 2}], "alarm_count": 1}
+    railway |= {"restrictions": [closure | {"track": {"state": "clear"}}], "restriction_count": 1}
+    west.set_report(alarms=[{"kind": "silent", "block": 0}], alarm_count=1)
+    alarms, restrictions = page.locator("#alarms li"), page.locator("#restrictions li")
+    closure_text, note = "Closure of E1#7 in east · dispatcher 0", "Last known: east is not live"
+    for fail_area in (
+        east.observer.bodies.clear,
+        lambda: east.set_report(health=create_failure(7), **railway),
+    ):
+        east.set_report(**railway)
+        expect(restrictions).to_have_text([f"{closure_text}In force"])
+        expect(alarms).to_have_text(["E2Sensor disturbed", "W0Sensor silent"])
+        fail_area()
+        expect(page.locator("#alarms h2")).to_have_text("Alarms (partial)1")
+        expect(restrictions).to_have_text([closure_text + note])
+        expect(alarms).to_have_text(["W0Sensor silent", f"E2Sensor disturbed{note}"])
+
+
+def test_search_finds_borders_and_switches(east, page):
+    page.set_viewport_size(SMALL_SCREEN)
+    east.layout |= {"digest": "with a switch", "switch_names": [[1, "Point 7"]]}
+    east.observer.set_body("layout", east.layout)
+    with page.expect_event("load"):
+        east.set_report()
+    expect(page.locator("#areas h2")).to_contain_text("2 of 2 live")
+    search = page.get_by_label("Train, station or block")
+    for query, expected_row, expected_block in [
+        ("switch point 7", "Point 7 switch in E1, east", "E1"),
+        ("border", "border border at W2, west", "W2"),
+    ]:
+        search.fill(query)
+        assert page.locator("#matches p").all_text_contents() == [expected_row]
+        search.press("Enter")
+        page.wait_for_url(f"**/#block={expected_block}&*")
+
+
+def test_the_arrow_keys_stop_once_on_each_match(page):
+    page.get_by_label("Train, station or block").fill("w")
+    for key, expected in [("ArrowDown", f"W{i}") for i in range(3)] + [("ArrowUp", "W1")]:
+        page.keyboard.press(key)
+        assert page.locator(":focus").text_content() == expected

@@ -144,11 +144,11 @@ def test_a_train_in_two_areas_is_one_train(railway, page):
     assert list_map_texts(page).count("0") == 1
 
     railway.states["E0"] = SensorState.OCCUPIED
-    railway.wait_for_text(selection, "Position: E0, east.*Waiting.*E1 is held by train 1")
+    railway.wait_for_text(selection, "Waiting.*E1 is held by train 1.*Position: E0, east")
     expect(counts).to_contain_text("1 running1 waiting")
     # A stop in the area of its rear applies to all of it.
     impose_restrictions(railway.gateways[0], [commands.StopTrain(0)])
-    railway.wait_for_text(selection, "must not move.*Ordered to stop by restriction 0 in west")
+    railway.wait_for_text(selection, "Ordered to stop by restriction 0 in west.*must not move")
     rows = page.locator("#restrictions li")
     expect(rows).to_contain_text(["Stop of train 0#0 in west", "40 km/h in E0#0 in east"])
     rows.get_by_role("button", name="#0 in east").click()
@@ -264,5 +264,5 @@ def test_areas_report_what_the_join_needs_of_a_train_before_a_border(railway, pa
         ]
 
     wait_until(is_removing)
-    railway.wait_for_text(selection, "Not yet told of its removal in: east.*Running")
+    railway.wait_for_text(selection, "Running.*Not yet told of its removal in: east")
     request_until("W1 W2 E0", "Stopped.*Dispatchers have begun its removal")

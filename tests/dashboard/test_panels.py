@@ -10,6 +10,7 @@ from dashboard_support import (
     COUNT_PIXELS,
     MARKUP_NAME,
     PARALLEL_LAYOUT,
+    SMALL_SCREEN,
     fetch_api,
     impose_restrictions,
     open_address,
@@ -189,3 +190,13 @@ def test_a_small_screen_shows_unprotected_closures_and_the_end_of_a_chain(cluste
     expect(page.locator("#selection").get_by_text("H3-4 is closed by").first).to_be_in_viewport(
         ratio=1
     )
+
+
+@with_long_lifetimes
+def test_a_block_s_panel_shows_its_sensor_beside_its_alarm(cluster, page):
+    page.set_viewport_size(SMALL_SCREEN)
+    with cluster.connect_client() as client:
+        report_states(client, [client.add_sensor(0)], {0: SensorState.OCCUPIED})
+    search_for(page, "West")
+    expect(page.locator("#selection")).to_contain_text("Occupied without a holder")
+    assert "Sensor: occupied" in page.locator("#selection").inner_text()

@@ -23,6 +23,7 @@ from dashboard_support import (
     wait_until,
 )
 from local_cluster import TIMEOUT_S, build_programs, create_network
+from playwright.sync_api import expect
 
 import vumara
 from vumara import SensorState
@@ -269,3 +270,10 @@ def test_a_network_shows_the_switch_beyond_a_border(browser, tmp_path):
         junction.clients.append(other)
         junction.send_request = lambda: other.send_move([(1, 5), (1, 1)], [1])
         junction.wait_for_text(page.locator("#standing"), "Junction is clamped in another position")
+
+
+def test_search_finds_a_switch_of_the_layout(page):
+    page.get_by_label("Train, station or block").fill("s1")
+    assert page.locator("#matches").inner_text() == "S 1 switch in Junction"
+    page.keyboard.press("Enter")
+    expect(page.locator("#selection")).to_contain_text("Switch S 1:")

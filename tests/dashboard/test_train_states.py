@@ -224,7 +224,7 @@ def test_shows_the_queue_for_a_block(cluster, page):
 
         search_for(page, "0")
         expected = re.compile(
-            "Position 2 in the queue for: Bridge.*Bridge is queued for train 1, which asked earlier"
+            "Bridge is queued for train 1, which asked earlier.*Position 2 in the queue for: Bridge"
         )
         wait_until(is_queued)
         search_for(page, "Bridge")

@@ -20,11 +20,11 @@ function parseItem(layout, kind, value) {
   return block >= 0 ? block : ([...layout.retiredBlockNames].findLast(([, name]) => name === value)?.[0] ?? -1);
 }
 
-/** Returns `{ selection, viewport }`. Each is null if it is absent or invalid. */
+/** Returns `{ selection, viewport }`. Each is null if it is absent or invalid, and so is the viewport's `scale`. */
 export function readAddress(layout) {
   const parameters = new URLSearchParams(location.hash.slice(1));
-  const [x, y, scale] = ["x", "y", "scale"].map((name) => Number(parameters.get(name) ?? NaN));
-  const viewport = [x, y, scale].every(Number.isFinite) && scale > 0 ? { x, y, scale } : null;
+  const [x, y, scale] = ["x", "y", "scale"].map((name) => Number(parameters.get(name) || NaN));
+  const viewport = [x, y].every(Number.isFinite) ? { x, y, scale: scale > 0 ? scale : null } : null;
   const kind = Object.keys(PARAMETERS).find((candidate) => parameters.has(PARAMETERS[candidate]));
   return { selection: kind ? { kind, index: parseItem(layout, kind, parameters.get(PARAMETERS[kind])) } : null, viewport };
 }

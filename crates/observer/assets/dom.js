@@ -55,10 +55,10 @@ export function arrangeRows(id, rows) {
   return [...items.values()];
 }
 
-/** A panel is one tab stop. The arrow keys, Home and End move through its links. */
+/** A panel is one tab stop. The arrow keys, Home and End move through its links, or through the search's matches. */
 export function moveFocusInPanel(event) {
   const panel = event.target.closest?.("section, #search-form");
-  const links = [...(panel?.querySelectorAll("input, .link") ?? [])];
+  const links = [...(panel?.querySelectorAll(panel.id === "search-form" ? "input, .link:first-of-type" : ".link") ?? [])];
   const index = links.indexOf(event.target);
   const ends = event.target.matches?.("input") ? {} : { Home: 0, End: links.length - 1 };
   const link = links[{ ArrowDown: index + 1, ArrowUp: index - 1, ...ends }[event.key]];

@@ -12,6 +12,8 @@ const FLAG_DISTANCES = [14, 22];
 const FLAG_DIRECTIONS = [[0, -1], [0, 1], [1, 0], [-1, 0], [1, -1], [-1, -1], [1, 1], [-1, 1]];
 /** Any other train is at least this much further from the middle of a flag than its own train is. */
 const MIN_FLAG_MARGIN = 2;
+/** A train between others is the nearest only along a narrow strip, in which these positions have no margin. */
+const FALLBACK_FLAG_DISTANCES = [22, 34, 50];
 /** A label follows a chord that is within this distance of its curve. It is less than `MIN_SIDE_MARGIN`. */
 const CHORD_TOLERANCE = 2;
 const CELL_PIXELS = 4;
@@ -44,6 +46,19 @@ function checkPoints(area, isAccepted) {
   return listOffsets(area.width, CELL_PIXELS).every((along) => offsets.every((across) => isAccepted(...offsetPoint(area, along, across))));
 }
 
+/** Returns the preferred offsets from a train to the middle of its flag. */
+function listFlagOffsets(width) {
+  return FLAG_DISTANCES.flatMap((distance) =>
+    FLAG_DIRECTIONS.map(([signX, signY]) => [signX * (distance + width / 2), signY * (distance + FLAG_HEIGHT / 2)]));
+}
+
+/** Returns offsets along and across the train's direction `angle`, and then between those. */
+function listFallbackFlagOffsets(width, angle) {
+  const directions = [0, 8, 4, 12, 2, 6, 10, 14, 1, 3, 5, 7, 9, 11, 13, 15].map((step) => angle + (step * Math.PI) / 8);
+  return FALLBACK_FLAG_DISTANCES.flatMap((distance) =>
+    directions.map((direction) => [Math.cos(direction), Math.sin(direction)].map((factor) => factor * (distance + width / 2))));
+}
+
 export class Labeller {
   #reservedCells = new Set();
   /** The area of each drawn label, with the `kind` and `index` of what it names. */
@@ -66,8 +81,8 @@ export class Labeller {
     for (const { x, y } of trains) this.#reserveArea(createArea(x, y, TRAIN_AREA_PIXELS, TRAIN_AREA_PIXELS));
   }
 
-  /** Takes indexes of stations. Earlier ones take precedence. */
-  drawStationNames(stations) {
+  /** Takes indexes of stations. Earlier ones take precedence. A name covers as few of `trains` as it can. */
+  drawStationNames(stations, trains = []) {
     const { context, view } = this;
     context.font = `bold ${FONT}`;
     const points = [];
@@ -78,7 +93,9 @@ export class Labeller {
       if (points.some((point) => Math.hypot(point.x - x, point.y - y) < MIN_STATION_DISTANCE)) continue;
       points.push({ x, y });
       const width = context.measureText(name).width + 8;
+      const countTrains = (area) => trains.filter((train) => Math.abs(train.x - x) <= width / 2 && Math.abs(train.y - area.y) <= FLAG_HEIGHT).length;
       const area = [y - 40, y + 40].map((labelY) => createArea(x, labelY, width, FLAG_HEIGHT))
+        .sort((left, right) => countTrains(left) - countTrains(right))
         .find((candidate) => this.#allocateLabel(candidate, "stations", station));
       if (area) this.#drawFlag(name, x, y, area, BACKGROUND, STATION_COLOR);
     }
@@ -104,7 +121,11 @@ export class Labeller {
 
   /** Where labels would overlap, those of running trains are omitted first. */
   drawTrainNumbers(trains) {
-    for (const train of trains.toSorted((left, right) => right.state - left.state)) this.#drawTrainNumber(train, trains);
+    const remaining = [];
+    for (const train of trains.toSorted((left, right) => right.state - left.state)) {
+      if (!this.#drawTrainNumber(train, trains, listFlagOffsets, MIN_FLAG_MARGIN)) remaining.push(train);
+    }
+    for (const train of remaining) this.#drawTrainNumber(train, trains, listFallbackFlagOffsets, 0);
   }
 
   /** Takes the result of `TrackMap.listPolylines`. */
@@ -129,19 +150,23 @@ export class Labeller {
     return true;
   }
 
-  /** The flag is nearest to its own train, and therefore so is every point of the line that joins them. */
-  #drawTrainNumber({ train, x, y, state }, trains) {
+  /**
+   * Returns whether a position was free. The flag is nearest to its own train by more than `margin`,
+   * and therefore so is every point of the line that joins them.
+   */
+  #drawTrainNumber({ train, x, y, state, angle }, trains, listCandidates, margin) {
     const width = this.context.measureText(train).width + 8;
-    const range = 2 * (width + FLAG_DISTANCES.at(-1) + FLAG_HEIGHT);
+    const range = 2 * (width + FALLBACK_FLAG_DISTANCES.at(-1));
     const neighbours = trains.filter((other) => Math.abs(other.x - x) < range && Math.abs(other.y - y) < range && other.train !== train);
-    for (const distance of FLAG_DISTANCES) {
-      for (const [signX, signY] of FLAG_DIRECTIONS) {
-        const area = createArea(x + signX * (distance + width / 2), y + signY * (distance + FLAG_HEIGHT / 2), width, FLAG_HEIGHT);
-        const clearance = Math.hypot(area.x - x, area.y - y) + MIN_FLAG_MARGIN;
-        if (neighbours.some((other) => (area.x - other.x) ** 2 + (area.y - other.y) ** 2 < clearance ** 2)) continue;
-        if (this.#allocateLabel(area, "trains", train)) return this.#drawFlag(train, x, y, area, TRAIN_STYLES[state].color, BACKGROUND);
-      }
+    for (const [offsetX, offsetY] of listCandidates(width, angle)) {
+      const area = createArea(x + offsetX, y + offsetY, width, FLAG_HEIGHT);
+      const clearance = Math.hypot(offsetX, offsetY) + margin;
+      if (neighbours.some((other) => (area.x - other.x) ** 2 + (area.y - other.y) ** 2 <= clearance ** 2)) continue;
+      if (!this.#allocateLabel(area, "trains", train)) continue;
+      this.#drawFlag(train, x, y, area, TRAIN_STYLES[state].color, BACKGROUND);
+      return true;
     }
+    return false;
   }
 
   #drawFlag(text, x, y, area, fillColor, textColor) {

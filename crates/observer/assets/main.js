@@ -7,7 +7,7 @@ import { TrackMap } from "./map.js";
 import { drawLegendSample } from "./painter.js";
 import { describeMargin, updateBadge, updateCluster, updateRailway } from "./panels.js";
 import { Search } from "./search.js";
-import { SELECTION_PANELS, showAbsentSelection, showEmptySelection, showUnavailableSelection } from "./selection.js";
+import { SELECTION_PANELS, showAbsentSelection, showEmptySelection, showLoadingSelection, showUnavailableSelection } from "./selection.js";
 import { BAND_STYLES, BORDER_STYLE, DEAD_STYLE, SWITCH_STYLES, TRACK_STYLES, TRAIN_STYLES, UNSET_STYLE } from "./styles.js";
 import { Describer, createElement, formatDuration, formatTime } from "./text.js";
 
@@ -17,7 +17,7 @@ const REQUEST_TIMEOUT_MS = 5000;
 const LAYOUT_TIMEOUT_MS = 30000;
 const MAX_CLICK_DURATION_MS = 1000;
 
-/** `{ geometry, blockNames, retiredBlockNames, stations, areas, borders }`. `blockNames` has null for a retired block. A single cluster has no `areas`. */
+/** `{ geometry, blockNames, retiredBlockNames, switchNames, stations, areas, borders }`. `blockNames` has null for a retired block. A single cluster has no `areas`. */
 let layout = null;
 /** The cluster, epoch and layout of every response that this page has used. */
 let layoutTag = null;
@@ -28,7 +28,9 @@ let search = null;
 let shown = null;
 let hasPollFailed = false;
 let hasSwitchLegend = false;
-/** `{ kind, index, isPending, isFollowed }`. While it is pending, the map has yet to move to it. */
+/** Why the page is stale, or null. */
+let staleCause = null;
+/** `{ kind, index, isPending, isFollowed, isLoaded }`. While it is pending, the map has yet to move to it. */
 let selection = null;
 /** Until this time the lists do not change, so that a click keeps its target. */
 let clickDeadlineMs = 0;
@@ -50,8 +52,9 @@ async function loadLayout() {
   const blockNames = await (await fetchResponse("block-names", LAYOUT_TIMEOUT_MS)).json();
   const stations = await (await fetchResponse("stations", LAYOUT_TIMEOUT_MS)).json();
   const retiredBlockNames = new Map(await (await fetchResponse("retired-block-names", LAYOUT_TIMEOUT_MS)).json());
+  const switchNames = await (await fetchResponse("switch-names", LAYOUT_TIMEOUT_MS)).json();
   const { areas, borders } = await (await fetchResponse("areas", LAYOUT_TIMEOUT_MS)).json();
-  layout = { geometry, blockNames, retiredBlockNames, stations, areas, borders };
+  layout = { geometry, blockNames, retiredBlockNames, switchNames, stations, areas, borders };
   if (areas.length) {
     for (const id of ["areas", "replicas", "audit"]) document.getElementById(id).hidden = id !== "areas";
     drawLegend("Areas", [BORDER_STYLE, DEAD_STYLE]);
@@ -75,7 +78,7 @@ function updateAddress() {
 
 /** Returns undefined if the item does not exist. */
 async function fetchItem({ kind, index }) {
-  if (kind === "stations") return layout.stations[index];
+  if (kind === "stations") return layout.stations[index] && { index, ...layout.stations[index] };
   if (kind === "areas") return layout.areas[index] && { index, ...shown.state.areas[index] };
   try {
     return await (await fetchResponse(`${kind}/${index}`)).json();
@@ -89,6 +92,7 @@ async function refreshSelection() {
   if (!requested || !shown?.state.railway) return;
   const item = await fetchItem(requested);
   if (selection !== requested) return;
+  requested.isLoaded = true;
   const wasVisible = requested.isFollowed || (map.selection?.link !== undefined && map.isLinkVisible(map.selection.link));
   map.selection = null;
   map.scheduleDraw();
@@ -118,7 +122,8 @@ function setSelection(kind, index, isPending) {
   selection = kind === "none" ? null : { kind, index, isPending };
   map.selection = null;
   map.scheduleDraw();
-  showEmptySelection();
+  if (selection) showLoadingSelection(describer, selection, staleCause);
+  else showEmptySelection();
   updatePanel("matches");
   updateAddress();
   // The next poll repeats the request, and reports its failure.
@@ -177,6 +182,8 @@ function updateAge() {
   if (isDisconnected || state.areas) cause = `The ${state.areas ? "control room" : "observer"} does not respond.`;
   else if (state.error) cause = `The observer cannot continue: ${state.error}`;
   else if (state.fault_margin < 0) cause = "The cluster has no quorum, or the observer cannot reach it.";
+  staleCause = isStale ? cause : null;
+  if (selection && !selection.isLoaded) showLoadingSelection(describer, selection, staleCause);
   // The control room omits an area whose data is too old, so only its own silence makes the page stale.
   const liveAgesMs = (state.areas ?? []).filter(({ status }) => status === "live").map((area) => area.age_ms);
   const shownAgeMs = ageMs + Math.max(0, ...liveAgesMs);
@@ -191,7 +198,7 @@ function updateAge() {
 
 function updateMatches() {
   const query = document.getElementById("search").value.trim();
-  updatePanel("matches", ...(shown ? search.listMatches(query, shown.state.railway?.train_count ?? 0) : []));
+  updatePanel("matches", ...(shown ? search.listMatches(query, shown.state.railway, map.trains) : []));
 }
 
 function handleShortcut(event) {

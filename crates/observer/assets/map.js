@@ -92,9 +92,10 @@ export class TrackMap {
     return { x: this.centerX, y: this.centerY, scale: this.scale };
   }
 
+  /** A `scale` of null zooms in as far as showing a block does. */
   setViewport({ x, y, scale }) {
     this.#isShowingAll = false;
-    [this.centerX, this.centerY, this.scale] = [x, y, this.#clampScale(scale)];
+    [this.centerX, this.centerY, this.scale] = [x, y, this.#clampScale(scale ?? this.#getFocusedScale())];
     this.scheduleDraw();
     this.handleViewportChange();
   }
@@ -110,7 +111,7 @@ export class TrackMap {
     const bounds = this.geometry.computeBounds((link) => link === selectedLink || this.linkAreas[link] === area || blocks.has(this.linkBlocks[link]));
     if (!Number.isFinite(bounds[0])) return;
     const { x, y, scale } = this.#fitViewport(bounds, FOCUSED_EXTENT_FRACTION);
-    this.setViewport({ x, y, scale: Math.min(scale, Math.max(this.scale, FOCUSED_LINK_PIXELS / this.geometry.meanLength)) });
+    this.setViewport({ x, y, scale: Math.min(scale, Math.max(this.scale, this.#getFocusedScale())) });
   }
 
   centerLink(link) {
@@ -202,6 +203,10 @@ export class TrackMap {
   #fitViewport([left, bottom, right, top], fraction) {
     const scale = fraction * Math.min(this.width / (right - left), this.height / (top - bottom));
     return { x: (left + right) / 2, y: (bottom + top) / 2, scale };
+  }
+
+  #getFocusedScale() {
+    return FOCUSED_LINK_PIXELS / (this.geometry.meanLength || 1);
   }
 
   #clampScale(scale) {

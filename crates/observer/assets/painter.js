@@ -17,6 +17,8 @@ const MIN_DETAILED_LINK_PIXELS = 12;
 const MIN_FULL_WIDTH_LINK_PIXELS = 120;
 const MIN_BAND_WIDTH = 4;
 const RESTRICTED_TRAIN_PIXELS = 3;
+/** The side of a train that the overview draws over a label, and the distance within which it takes a click. */
+const RAISED_TRAIN_PIXELS = 3;
 /** Several restrictions on one block alternate in stripes of this length. */
 const STRIPE_PIXELS = 9;
 /** A gap of this length at each end of a link shows the boundary between blocks. */
@@ -80,6 +82,8 @@ export class Painter {
   trains = [];
   /** It is 0 if the last frame has no arrows. */
   #arrowSize = 0;
+  /** The trains that the last frame has drawn over its labels. */
+  #raisedTrains = [];
   #labeller = null;
   #image = null;
 
@@ -93,6 +97,8 @@ export class Painter {
 
   /** Returns the `kind` and `index` of the topmost label or arrow at the point, if there is one. */
   findTarget(x, y) {
+    const raised = this.#raisedTrains.findLast((train) => Math.hypot(train.x - x, train.y - y) <= RAISED_TRAIN_PIXELS);
+    if (raised) return { kind: "trains", index: raised.train };
     const arrow = this.trains.findLast((train) => isInArrow(train, this.#arrowSize, x, y));
     return this.#labeller?.findTarget(x, y) ?? (arrow && { kind: "trains", index: arrow.train });
   }
@@ -110,14 +116,15 @@ export class Painter {
     const regions = new Regions(context, view);
     const meanLinkPixels = view.geometry.meanLength * view.scale;
     const isDetailed = meanLinkPixels >= MIN_DETAILED_LINK_PIXELS;
-    [this.trains, this.#labeller, this.#arrowSize] = [trains, labeller, 0];
+    [this.trains, this.#raisedTrains, this.#labeller, this.#arrowSize] = [trains, [], labeller, 0];
     if (view.visibleLinkCount > MAX_STROKED_LINK_COUNT && !isDetailed) {
       this.#drawPixels(trains, ratio);
       regions.drawTints();
       this.#drawSelection();
       regions.drawNames(labeller);
       regions.drawBorders(labeller);
-      labeller.drawStationNames(this.stationsBySize);
+      labeller.drawStationNames(this.stationsBySize, trains);
+      this.#raiseCoveredTrains(trains, labeller);
     } else {
       context.fillStyle = BACKGROUND;
       context.fillRect(0, 0, view.width, view.height);
@@ -137,6 +144,15 @@ export class Painter {
       labeller.drawBlockNames(polylines);
     }
     this.#drawScale();
+  }
+
+  /** The overview has too many trains for its labels to avoid them all, so it draws those again. */
+  #raiseCoveredTrains(trains, labeller) {
+    this.#raisedTrains = trains.filter(({ x, y }) => labeller.findTarget(x, y));
+    for (const { x, y, state } of this.#raisedTrains) {
+      this.context.fillStyle = TRAIN_STYLES[state].color;
+      this.context.fillRect(x - RAISED_TRAIN_PIXELS / 2, y - RAISED_TRAIN_PIXELS / 2, RAISED_TRAIN_PIXELS, RAISED_TRAIN_PIXELS);
+    }
   }
 
   /** The centre of each visible link that has the flag of `style`. */

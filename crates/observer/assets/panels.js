@@ -1,7 +1,7 @@
 // The header and the side panels.
 
 import { arrangeRows, updatePanel } from "./dom.js";
-import { SENSOR_ALARMS, SWITCH_ALARMS, TRAIN_STATES, createElement, formatCount, formatDuration, formatTime, quoteText } from "./text.js";
+import { SENSOR_ALARMS, SWITCH_ALARMS, TRAIN_STATES, createElement, formatCount, formatDuration, formatTime, getLocalRestrictionId, joinItems, quoteText } from "./text.js";
 
 const MAX_LISTED_CYCLE_LENGTH = 20;
 /** As in `src/dashboard/trains/graph.rs`. */
@@ -20,9 +20,12 @@ export function createRow(left, note, className = "muted") {
   return createElement("div", "row", createElement("span", "", ...left), createElement("span", className, ...[note].flat()));
 }
 
-/** `rows` are pairs of a key and the row's children. `isPartial` means that an area is not live. */
-function updateList({ id, title, totalCount, className, rows, isPartial, remark = "", note = formatCount(totalCount) }) {
-  const omittedCount = totalCount - rows.length;
+/**
+ * `rows` are pairs of a key and the row's children, and show `listedCount` of `totalCount` current
+ * entries. `isPartial` means that an area is not live.
+ */
+function updateList({ id, title, totalCount, className, rows, isPartial, listedCount = rows.length, remark = "", note = formatCount(totalCount) }) {
+  const omittedCount = totalCount - listedCount;
   updatePanel(
     id,
     createHeading(isPartial ? `${title} (partial)` : title, note, totalCount ? className : "muted"),
@@ -46,13 +49,40 @@ export function describeTrain(describer, view, timeMs) {
   ];
 }
 
-export function describeRestriction(describer, restriction) {
+function describeLastKnown(describer, { failed_area: area }) {
+  return area === undefined ? "" : createElement("div", "warning", `Last known: ${describer.layout.areas[area].name} is not live`);
+}
+
+/** `copies` are the same order in other areas. */
+export function describeRestriction(describer, restriction, ...copies) {
   const { id, owner, reason, track } = restriction;
+  const areaLinks = [restriction, ...copies].map((part) => describer.linkRestriction(part.id, describer.findRestrictionArea(part.id)?.name));
+  const label = `#${copies.length ? getLocalRestrictionId(id) : describer.formatRestriction(id)}`;
   return [
-    createRow(describer.describeRestriction(restriction), [describer.linkRestriction(id, `#${describer.formatRestriction(id)}`), owner === null ? " · recovery" : ` · dispatcher ${owner}`]),
+    createRow(describer.describeRestriction(restriction), [describer.linkRestriction(id, label), owner === null ? " · recovery" : ` · dispatcher ${owner}`]),
+    copies.length ? createElement("div", "muted", "In ", ...joinItems(areaLinks)) : "",
+    describeLastKnown(describer, restriction),
     track ? describer.describeTrack(track) : "",
     reason ? createElement("div", "muted", "Reason:", ...quoteText(reason)) : "",
   ];
+}
+
+/** A console sends a stop of one train or of all to every area, and its copies share a row. */
+function listRestrictionRows(describer, restrictions) {
+  const groups = new Map();
+  for (const restriction of restrictions) {
+    const { id, kind, train, owner, reason, failed_area: failedArea } = restriction;
+    const key = ["stop_train", "stop_all"].includes(kind) ? JSON.stringify([getLocalRestrictionId(id), kind, train, owner, reason, failedArea]) : id;
+    groups.set(key, [...(groups.get(key) ?? []), restriction]);
+  }
+  return [...groups].map(([key, group]) => [key, describeRestriction(describer, ...group.sort((left, right) => left.id - right.id))]);
+}
+
+function createAlarmRow(describer, alarm) {
+  const { kind, block } = alarm;
+  const className = "failed_area" in alarm ? "muted" : ["silent", "switch_clamped"].includes(kind) ? "warning" : "critical";
+  const row = createRow([describer.linkBlock(block)], SENSOR_ALARMS[kind] ?? SWITCH_ALARMS[kind] ?? kind, className);
+  return [kind in SWITCH_ALARMS ? `switch-${block}` : block, [row, describeLastKnown(describer, alarm)]];
 }
 
 export function updateRailway(describer, railway, isPartial) {
@@ -83,12 +113,13 @@ export function updateRailway(describer, railway, isPartial) {
   ].filter(Boolean).slice(0, 1);
   updateList({ id: "restrictions", title: "Restrictions", totalCount: railway.restriction_count, isPartial,
     className: railway.unprotected_closure_count ? "critical" : "warning",
-    rows: railway.restrictions.map((restriction) => [restriction.id, describeRestriction(describer, restriction)]),
+    rows: listRestrictionRows(describer, [...railway.restrictions, ...(railway.last_known_restrictions ?? [])]),
+    listedCount: railway.restrictions.length,
     note: [...restrictionNotes, formatCount(railway.restriction_count)].join(" of ") });
   updateList({ id: "alarms", title: "Alarms", totalCount: railway.alarm_count, className: "critical", isPartial,
     remark: railway.fenced_count ? `Blocks fenced after a recovery: ${formatCount(railway.fenced_count)}. They become clear by themselves.` : "",
-    rows: railway.alarms.map(({ kind, block }) => [kind in SWITCH_ALARMS ? `switch-${block}` : block,
-      [createRow([describer.linkBlock(block)], SENSOR_ALARMS[kind] ?? SWITCH_ALARMS[kind] ?? kind, ["silent", "switch_clamped"].includes(kind) ? "warning" : "critical")]]) });
+    rows: [...railway.alarms, ...(railway.last_known_alarms ?? [])].map((alarm) => createAlarmRow(describer, alarm)),
+    listedCount: railway.alarms.length });
 }
 
 /** Returns the class and the text of a cluster's fault margin. `cluster` is null if its observer does not respond. */
@@ -119,8 +150,9 @@ function listReplicaNotes(replica, replicas) {
 }
 
 /** A replica that runs but cannot serve yet needs no repair, so it differs from a failed one. */
-function createStateCell({ state, alarms, is_healthy: isHealthy, is_failed: isFailed, device_fault: deviceFault }) {
-  if (isHealthy && !deviceFault) return createElement("td", "good", `● ${state}`);
+function createStateCell({ state, alarms, is_healthy: isHealthy, is_failed: isFailed, device_fault: deviceFault, outvoted_count: outvotedCount }) {
+  // A replica with wrong results loses no further votes while there are no requests.
+  if (isHealthy && !deviceFault) return outvotedCount ? createElement("td", "warning", "● was outvoted") : createElement("td", "good", `● ${state}`);
   if (isFailed) return createElement("td", "critical", `✕ ${state}`);
   return createElement("td", "warning", `○ ${alarms.includes("no_quorum") ? "up, no quorum" : state}`);
 }
@@ -148,8 +180,10 @@ export function describeCluster(state, height) {
   });
   const titles = ["#", "Implementation", "State", "Lag", "Lost votes"].map((title) => createElement("th", "", title));
   const healthyCount = replicas.filter((replica) => replica.is_healthy).length;
+  const servingCount = replicas.filter((replica) => replica.is_healthy && !replica.device_fault).length;
+  const tally = healthyCount >= 5 && servingCount < healthyCount ? `${servingCount} serving, 3 needed` : `${servingCount} healthy, 5 needed`;
   const replicaPanel = [
-    createHeading("Replicas", `${replicas.filter((replica) => replica.alarms).length} respond, ${healthyCount} healthy, 5 needed`),
+    createHeading("Replicas", `${replicas.filter((replica) => replica.alarms).length} respond, ${tally}`),
     createElement("table", "", createElement("tr", "", ...titles), ...rows),
     ...replicas.flatMap((replica) => listReplicaNotes(replica, replicas).map((note) =>
       createElement("p", "critical", `Replica ${replica.replica}: ${note}`))),

@@ -3,7 +3,7 @@
 import { describeArea } from "./areas.js";
 import { updatePanel } from "./dom.js";
 import { createRow, describeRestriction, describeTrain } from "./panels.js";
-import { SENSOR_ALARMS, createElement, createLink, formatCount } from "./text.js";
+import { SENSOR_ALARMS, createElement, createLink, formatCount, joinItems } from "./text.js";
 
 const MAX_LISTED_BLOCK_COUNT = 500;
 
@@ -13,12 +13,16 @@ function showPanel(title, ...children) {
   updatePanel("selection", createElement("h2", "", createElement("span", "", title), closeButton), ...children);
 }
 
-function createField(name, ...value) {
-  return createElement("p", "", createElement("span", "muted", `${name}: `), ...value);
+function formatTitle(describer, kind, index) {
+  const { layout } = describer;
+  if (kind === "trains") return `Train ${index}`;
+  if (kind === "restrictions") return `Restriction ${describer.formatRestriction(index)}`;
+  if (kind === "blocks") return `Block ${layout.blockNames[index] ?? layout.retiredBlockNames.get(index)}`;
+  return `${kind === "areas" ? "Area" : "Station"} ${layout[kind][index].name}`;
 }
 
-function joinItems(items) {
-  return items.flatMap((item, index) => [index ? ", " : "", item].flat());
+function createField(name, ...value) {
+  return createElement("p", "", createElement("span", "muted", `${name}: `), ...value);
 }
 
 function createBlockList(describer, name, blocks = []) {
@@ -49,7 +53,7 @@ function describeMovement(describer, train, frontBlock, blocks) {
   ];
 }
 
-/** The cause of a chain's wait. It comes first in the panel, where no chain is too long for it to be seen. */
+/** The cause of a chain's wait. It follows the train's own state, where no chain is too long for it to be seen. */
 function describeChainEnd(describer, { chain, is_cycle: isCycle }, timeMs) {
   if (isCycle) return createElement("p", "critical", "Deadlock: its chain of waiting trains ends in a cycle.");
   if (chain.length < 2) return "";
@@ -62,7 +66,7 @@ function describeSwitch({ name, state, text }) {
 }
 
 function showRetiredBlock(describer, { block, successors, has_removed_track: hasRemovedTrack }) {
-  showPanel(`Block ${describer.layout.retiredBlockNames.get(block)}`,
+  showPanel(formatTitle(describer, "blocks", block),
     createElement("p", "warning", "Retired by a layout change."),
     createBlockList(describer, "Successors", successors),
     hasRemovedTrack ? createElement("p", "", `${successors.length ? "Part of its" : "Its"} track was removed.`) : "");
@@ -75,13 +79,15 @@ export const SELECTION_PANELS = {
     const [blocks, detachedBlocks] = [train.path, train.detached_path ?? []].map((path) => path.map((segment) => map.linkBlocks[segment >>> 1]));
     const { queue_position: queuePosition } = train.chain[0];
     const chainLinks = train.chain.filter((view) => view.front !== null).map((view) => view.front >>> 1);
-    showPanel(`Train ${train.chain[0].train}`,
+    const [ownRow, ...chainRows] = train.chain.map((view) => createElement("li", "", ...describeTrain(describer, view, timeMs)));
+    showPanel(formatTitle(describer, "trains", train.chain[0].train),
+      createElement("ul", "own-state", ownRow),
       describeChainEnd(describer, train, timeMs),
       ...(train.chain[0].front !== null ? describeMovement(describer, train, map.linkBlocks[chainLinks[0]], blocks) : []),
       train.yield_order ? createField("Yield order", ...describer.describeYieldOrder(train.yield_order)) : "",
       train.removing_areas?.length ? createField("Not yet told of its removal in", ...joinItems(train.removing_areas.map((area) => describer.linkArea(area)))) : "",
       createBlockList(describer, queuePosition ? `Position ${queuePosition} in the queue for` : "Asks for", train.awaited_blocks),
-      createElement("ol", "", ...train.chain.map((view) => createElement("li", "", ...describeTrain(describer, view, timeMs)))),
+      chainRows.length ? createElement("ol", "", ...chainRows) : "",
       createBlockList(describer, "Holds, from its rear", blocks),
       createBlockList(describer, "Also holds, apart from that path", detachedBlocks),
       createBlockList(describer, "May enter on sight", train.permit),
@@ -92,9 +98,9 @@ export const SELECTION_PANELS = {
   blocks(describer, map, block) {
     if (block.is_retired) return showRetiredBlock(describer, block);
     const [station, area] = [describer.blockStations.get(block.block), describer.findBlockArea(block.block)];
-    showPanel(`Block ${describer.layout.blockNames[block.block]}`,
-      createRow([`${formatCount(block.length_m)} m${block.is_platform ? ", platform" : ""}`],
-        block.alarm ? SENSOR_ALARMS[block.alarm] : `Sensor: ${block.sensor}`, block.alarm ? "critical" : "muted"),
+    showPanel(formatTitle(describer, "blocks", block.block),
+      createRow([`${formatCount(block.length_m)} m${block.is_platform ? ", platform" : ""}`], `Sensor: ${block.sensor}`),
+      block.alarm ? createElement("p", "critical", `Alarm: ${SENSOR_ALARMS[block.alarm] ?? block.alarm}`) : "",
       area < 0 ? "" : createField("Area", describer.linkArea(area)),
       station === undefined ? "" : createField("Station", describer.linkStation(station)),
       createElement("p", "", ...(block.holder === null ? ["No train holds it."] : [block.is_reserved ? "Reserved for " : "Held by ", describer.linkTrain(block.holder, "train")])),
@@ -104,18 +110,18 @@ export const SELECTION_PANELS = {
     return { blocks: [block.block], chainLinks: [] };
   },
 
-  stations(describer, map, { name, blocks }) {
-    showPanel(`Station ${name}`, createBlockList(describer, "Blocks", blocks));
+  stations(describer, map, { index, blocks }) {
+    showPanel(formatTitle(describer, "stations", index), createBlockList(describer, "Blocks", blocks));
     return { blocks, chainLinks: [] };
   },
 
   areas(describer, map, { index, ...area }) {
-    showPanel(`Area ${describer.layout.areas[index].name}`, ...describeArea(area));
+    showPanel(formatTitle(describer, "areas", index), ...describeArea(area));
     return { blocks: [], chainLinks: [], area: index };
   },
 
   restrictions(describer, map, restriction) {
-    showPanel(`Restriction ${describer.formatRestriction(restriction.id)}`,
+    showPanel(formatTitle(describer, "restrictions", restriction.id),
       ...describeRestriction(describer, restriction),
       createField("Serial", restriction.serial),
       createBlockList(describer, "Blocks", restriction.blocks));
@@ -125,10 +131,15 @@ export const SELECTION_PANELS = {
 
 /** Shows a block or restriction of an area that is not live. Returns what `SELECTION_PANELS` do. */
 export function showUnavailableSelection(describer, { kind, index }, area) {
-  const { blockNames, retiredBlockNames } = describer.layout;
-  showPanel(kind === "blocks" ? `Block ${blockNames[index] ?? retiredBlockNames.get(index)}` : `Restriction ${describer.formatRestriction(index)}`,
+  showPanel(formatTitle(describer, kind, index),
     createElement("p", "critical", "Its state is unknown: there is no current data from ", describer.linkArea(area), "."));
   return { blocks: kind === "blocks" ? [index] : [], chainLinks: [] };
+}
+
+/** Shows an item whose response has not arrived. `cause` is null unless the page is stale. */
+export function showLoadingSelection(describer, { kind, index }, cause) {
+  if (index < 0) return showAbsentSelection(kind);
+  showPanel(formatTitle(describer, kind, index), cause ? createElement("p", "critical", `Its state is unknown. ${cause}`) : createElement("p", "muted", "Loading…"));
 }
 
 export function showAbsentSelection(kind) {

@@ -19,6 +19,10 @@ export function createLink(kind, index, label) {
   return link;
 }
 
+export function joinItems(items) {
+  return items.flatMap((item, index) => [index ? ", " : "", item].flat());
+}
+
 export function formatCount(count) {
   return count.toLocaleString("en");
 }
@@ -64,6 +68,11 @@ export const SWITCH_ALARMS = {
 /** In a network, a restriction's number is its area times this, plus its identifier there. */
 const RESTRICTIONS_PER_AREA = 2 ** 32;
 
+/** The identifier that dispatchers use. */
+export function getLocalRestrictionId(id) {
+  return id % RESTRICTIONS_PER_AREA;
+}
+
 /** Builds descriptions as lists of strings and links. */
 export class Describer {
   constructor(layout) {
@@ -96,10 +105,15 @@ export class Describer {
     return this.layout.areas.findLastIndex((area) => area.first_block <= block);
   }
 
+  /** Returns an entry of the layout's `areas`, or undefined in a single cluster. */
+  findRestrictionArea(id) {
+    return this.layout.areas[Math.floor(id / RESTRICTIONS_PER_AREA)];
+  }
+
   /** The identifier that dispatchers use, and in a network its area. */
   formatRestriction(id) {
-    const area = this.layout.areas[Math.floor(id / RESTRICTIONS_PER_AREA)];
-    return `${id % RESTRICTIONS_PER_AREA}${area ? ` in ${area.name}` : ""}`;
+    const area = this.findRestrictionArea(id);
+    return `${getLocalRestrictionId(id)}${area ? ` in ${area.name}` : ""}`;
   }
 
   linkRestriction(id, label = `restriction ${this.formatRestriction(id)}`) {

@@ -26,6 +26,9 @@ pub struct MapLayout {
     #[serde(default)]
     pub link_lengths_dm: Vec<u64>,
     pub retired_block_names: Vec<(u32, String)>,
+    /// The block and the name of each switch. Release 0.4.0 serves none.
+    #[serde(default)]
+    pub switch_names: Vec<(u32, String)>,
     pub stations: BTreeMap<String, Vec<u32>>,
     pub borders: Vec<MapBorder>,
 }
@@ -81,6 +84,12 @@ impl MapLayout {
                 .filter(|&(block, _)| layout.is_retired(block))
                 .map(|(block, name)| (block.0, escape_name(name)))
                 .collect(),
+            switch_names: (layout.iter_live_blocks())
+                .flat_map(|block| {
+                    let switches = layout.block_switches(block).iter();
+                    switches.map(move |it| (block.0, escape_name(&it.name)))
+                })
+                .collect(),
             stations,
             borders: borders.collect(),
         }
@@ -125,6 +134,7 @@ impl MapLayout {
                 "/api/retired-block-names",
                 encode_json(&self.retired_block_names),
             ),
+            ("/api/switch-names", encode_json(&self.switch_names)),
             ("/api/stations", encode_json(&Vec::from_iter(stations))),
             ("/api/areas", encode_json(areas)),
         ])

@@ -57,7 +57,10 @@ impl JoinedLayout {
                 let key = (&border.name, area.min(neighbour), area.max(neighbour));
                 let index = *border_indexes.entry(key).or_insert_with(|| {
                     let Point { x_m, y_m } = Point::from_dm(convert_point(border.position_dm));
-                    borders.push(json!({ "name": border.name, "x": x_m, "y": y_m }));
+                    let block = (border.entering_segments.first())
+                        .map(|&segment| first_block + layout.get_block(segment).0);
+                    borders
+                        .push(json!({ "name": border.name, "x": x_m, "y": y_m, "block": block }));
                     borders.len() - 1
                 });
                 let side = BorderSide {
@@ -201,6 +204,9 @@ fn append_layout(
     joined.block_names.extend_from_slice(&layout.block_names);
     for (block, name) in &layout.retired_block_names {
         (joined.retired_block_names).push((shift_block(block), name.clone()));
+    }
+    for (block, name) in &layout.switch_names {
+        (joined.switch_names).push((shift_block(block), name.clone()));
     }
     for (name, blocks) in layout.stations.iter().filter(|it| !it.1.is_empty()) {
         (joined.stations.entry(name.clone()).or_default()).extend(blocks.iter().map(shift_block));

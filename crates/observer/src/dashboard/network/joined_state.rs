@@ -1,4 +1,5 @@
-//! The newest reports of all areas as one railway. It omits every state of an area that is not live.
+//! The newest reports of all areas as one railway. Of an area that is not live it has only
+//! the last known alarms and restrictions, in lists of their own.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -204,6 +205,24 @@ impl JoinedState {
             .collect()
     }
 
+    /// Returns the entries of the last reports of the areas that are not live. They have no `track`,
+    /// since a closure may no longer be in force.
+    fn list_last_known(&self, get_list: fn(&AreaRailway) -> &[Value], max_count: usize) -> Value {
+        let railways = (self.views.iter().enumerate())
+            .filter(|&(area, _)| !self.healths[area].is_live())
+            .filter_map(|(area, view)| Some((area, view.railway.as_deref()?)));
+        let entries = railways.flat_map(|(area, railway)| {
+            (get_list(railway).iter().enumerate()).map(move |(index, entry)| (index, area, entry))
+        });
+        Self::merge_lists(entries, |_, _| (), max_count)
+            .map(|(area, entry)| {
+                let mut translated = self.layout.translate_value(area, entry);
+                (translated["track"], translated["failed_area"]) = (Value::Null, area.into());
+                translated
+            })
+            .collect()
+    }
+
     fn translate_restriction(&self, area: usize, restriction: &Value) -> Value {
         let mut translated = self.layout.translate_value(area, restriction);
         if let Some(track) = self.pending_closures.find_other_part(area, restriction) {
@@ -266,6 +285,9 @@ impl JoinedState {
         railway["unprotected_closure_count"] = add_counts(|it| it.unprotected_closure_count).into();
         railway["held_closure_count"] = add_counts(|it| it.held_closure_count).into();
         railway["restrictions"] = self.list_restrictions();
+        railway["last_known_alarms"] = self.list_last_known(|it| &it.alarms, MAX_LIST_LENGTH);
+        railway["last_known_restrictions"] =
+            self.list_last_known(|it| &it.restrictions, MAX_LISTED_RESTRICTION_COUNT);
         let mut areas = Vec::from_iter(
             (self.healths.iter().zip(&self.views)).map(|(it, view)| it.describe_area(view)),
         );

@@ -38,6 +38,7 @@ pub fn check_layout(layout: &MapLayout) -> Result<()> {
     );
     let blocks = (layout.link_blocks.iter())
         .chain(layout.stations.values().flatten())
+        .chain(layout.switch_names.iter().map(|it| &it.0))
         .chain(layout.retired_block_names.iter().map(|it| &it.0));
     check_indexes("block", blocks.copied(), block_count)?;
     check_segments(
