@@ -8,8 +8,8 @@
 //!   afterwards, from a key's replacement until 2,048 ticks after it counts, and
 //!   while an upgrade is scheduled.
 //! - Otherwise, if an input was listed or ordered in the last 3 s, the interval is 8 ms. On a slow
-//!   machine it is 8 times the time that a tick takes there, up to 4/5 of the round trip to a quorum,
-//!   and 16 ms. It is at least 1 ms per 10,000 inputs a second in the replica's sets, up to
+//!   machine it is 8 times the time that a tick takes there, or twice that time with 8 cores, up to 4/5
+//!   of the round trip to a quorum, and 16 ms. It is at least 1 ms per 10,000 inputs a second in the replica's sets, up to
 //!   24 ms. Reads of the device sockets are that less 8 ms apart.
 //! - An idle cluster has an interval of 32 ms.
 //!
@@ -19,6 +19,7 @@
 
 use crate::timing::{IDLE_TIMEOUT, MAX_LEAD_TICKS, PERIOD_TICKS, WINDOW_TICKS};
 use crate::{MILLISECOND, Micros, Settings};
+use std::ops::RangeInclusive;
 
 /// A process can lie about ticks up to its lead, and counts as faulty for a window after those.
 const REPAIR_TICKS: u64 = MAX_LEAD_TICKS + WINDOW_TICKS;
@@ -26,8 +27,10 @@ const REPAIR_TICKS: u64 = MAX_LEAD_TICKS + WINDOW_TICKS;
 const ROUND_TRIP_PERCENT: Micros = 80;
 /// Distance lengthens the configured interval by at most this factor.
 const MAX_DISTANCE_FACTOR: Micros = 2;
-/// It does so only until ordering is busy for an eighth of the time. Below that, latency is worth more.
-const TICK_COST_FACTOR: Micros = 8;
+/// It does so only until ordering takes a 16th of the machine's processor time. Below that, latency is worth more.
+const TICK_COST_FACTOR: Micros = 16;
+/// The cores that count for that, so ordering may be busy for an eighth to a half of the time.
+const COUNTED_CORES: RangeInclusive<usize> = 2..=8;
 /// The cost of a tick is averaged over about this many.
 const TICK_COST_WEIGHT: Micros = 64;
 
@@ -46,6 +49,7 @@ pub(crate) struct Pace {
     busy_time: Option<Micros>,
     /// The mean of that per set.
     tick_cost: Option<Micros>,
+    core_count: Micros,
 }
 
 impl Pace {
@@ -58,6 +62,7 @@ impl Pace {
             round_trip: 0,
             busy_time: None,
             tick_cost: None,
+            core_count: 1,
         }
     }
 
@@ -65,8 +70,9 @@ impl Pace {
         self.input_at = now;
     }
 
-    pub(crate) fn record_busy_time(&mut self, duration: Micros) {
+    pub(crate) fn record_busy_time(&mut self, duration: Micros, core_count: usize) {
         *self.busy_time.get_or_insert(0) += duration;
+        self.core_count = core_count.clamp(*COUNTED_CORES.start(), *COUNTED_CORES.end()) as Micros;
     }
 
     /// Records that this replica has sent a set.
@@ -101,10 +107,9 @@ impl Pace {
         } else if applied_tick >= self.last_fast_tick {
             let interval = settings.tick_interval_us;
             (self.round_trip * ROUND_TRIP_PERCENT / 100)
-                .min(
-                    self.tick_cost
-                        .map_or(Micros::MAX, |cost| TICK_COST_FACTOR * cost),
-                )
+                .min(self.tick_cost.map_or(Micros::MAX, |cost| {
+                    TICK_COST_FACTOR * cost / self.core_count
+                }))
                 .clamp(interval, MAX_DISTANCE_FACTOR * interval)
                 .max(self.load_interval)
         } else {
@@ -137,6 +142,21 @@ mod tests {
         for (round_trip, expected) in [(200, 8_000), (15_000, 12_000), (150_000, 16_000)] {
             pace.round_trip = round_trip;
             assert_eq!(pace.choose_interval(0, 0), expected);
+        }
+    }
+
+    #[test]
+    fn spare_cores_keep_the_interval_short_on_distant_sites() {
+        for (core_count, expected) in [(1, 16_000), (2, 16_000), (4, 12_000), (32, 8_000)] {
+            let mut pace = Pace::new(Settings::default(), 0);
+            pace.round_trip = 20_000;
+            pace.record_busy_time(3_000, core_count);
+            pace.record_set();
+            assert_eq!(
+                pace.choose_interval(0, 0),
+                expected,
+                "core_count={core_count}"
+            );
         }
     }
 

@@ -69,6 +69,7 @@ impl OrderingThread {
         let mut violation_counts = [0; REPLICA_COUNT];
         let mut observer_transfer = ObserverTransfer::default();
         let mut suspensions = SuspensionDetector::start();
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let mut deadline = Instant::now();
         let mut next_status = deadline;
         let mut archived_height = self.release_archived_batches(deadline);
@@ -130,7 +131,7 @@ impl OrderingThread {
                 archived_height = self.release_archived_batches(now);
                 self.publish_status(node_time, &mut violation_counts)?;
             }
-            (self.node).record_busy_time(now.elapsed().as_micros() as Micros);
+            (self.node).record_busy_time(now.elapsed().as_micros() as Micros, core_count);
             deadline = self.clock.limit_deadline(
                 self.links.get_deadline(now),
                 self.node.next_deadline().min(tick_deadline),

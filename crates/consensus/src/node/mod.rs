@@ -324,10 +324,10 @@ impl Node {
         self.elapsed_clock.add_suspension(now, duration);
     }
 
-    /// Reports that the driver's last round took `duration`, from its wake-up to its next wait. Without
-    /// such reports, ticks count as costly.
-    pub fn record_busy_time(&mut self, duration: Micros) {
-        self.pace.record_busy_time(duration);
+    /// Reports that the driver's last round took `duration`, from its wake-up to its next wait, and
+    /// that the replica may use `core_count` cores. Without such reports, ticks count as costly.
+    pub fn record_busy_time(&mut self, duration: Micros, core_count: usize) {
+        self.pace.record_busy_time(duration, core_count);
     }
 
     /// Does all the work that is possible at `now`, and returns the actions to perform in order.

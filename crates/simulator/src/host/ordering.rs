@@ -181,7 +181,7 @@ impl Process {
             world.reserve_processor(host, Thread::Ordering, world.scale_cost(cost_ns))
         };
         if world.config.reports_busy_time {
-            thread.node.record_busy_time(cost_us);
+            thread.node.record_busy_time(cost_us, 2);
         }
         if cost_us >= SILENCE_TIMEOUT {
             tracing::debug!(cost_us, "long poll");
