@@ -23,7 +23,7 @@ use crate::Micros;
 use crate::live_votes::{LiveVotes, VoteId};
 use crate::message::Heartbeat;
 use crate::timing::{MAX_OPEN_TICKS, VOTE_LIFETIME, WINDOW_TICKS};
-use vumara_protocol::{AGREEMENT_QUORUM, MATCH_QUORUM, ReplicaId};
+use vumara_protocol::{AGREEMENT_QUORUM, MATCH_QUORUM, ReplicaId, ReplicaMask};
 
 /// The most decisions in one heartbeat. A cluster decides fewer ticks in a round trip.
 pub(crate) const MAX_DECISION_COUNT: usize = MAX_OPEN_TICKS as usize;
@@ -105,6 +105,16 @@ impl Confirmations {
         self.reports.record_vote(peer, expires_at, report);
     }
 
+    /// Returns whether every liar about `tick` or a later one still counts as faulty, so that they are at most 2.
+    pub(crate) fn is_recent(&self, now: Micros, tick: u64, max_signed_tick: Option<u64>) -> bool {
+        let own_count = usize::from(is_within_window(max_signed_tick, tick));
+        own_count + self.find_recent_peers(now, tick).len() >= AGREEMENT_QUORUM
+    }
+
+    fn find_recent_peers(&self, now: Micros, tick: u64) -> ReplicaMask {
+        (self.reports).find_signers(now, |report| is_within_window(report.max_signed_tick, tick))
+    }
+
     /// Returns whether the decided `tick` may be applied, and otherwise asks the peers for their decisions.
     /// `max_signed_tick` is this replica's own.
     pub(crate) fn confirm_decision(
@@ -114,10 +124,7 @@ impl Confirmations {
         max_signed_tick: Option<u64>,
         compute_decision_id: impl FnOnce() -> Option<VoteId>,
     ) -> bool {
-        let own_count = usize::from(is_within_window(max_signed_tick, tick));
-        let recent_peers = (self.reports)
-            .find_signers(now, |report| is_within_window(report.max_signed_tick, tick));
-        if tick <= self.logged_tick || own_count + recent_peers.len() >= AGREEMENT_QUORUM {
+        if tick <= self.logged_tick || self.is_recent(now, tick, max_signed_tick) {
             return true;
         }
         self.awaited_until = now + VOTE_LIFETIME;
@@ -126,6 +133,8 @@ impl Confirmations {
         };
         let equal_peers =
             (self.reports).find_signers(now, |report| report.get_decision_id(tick) == Some(&id));
+        let own_count = usize::from(is_within_window(max_signed_tick, tick));
+        let recent_peers = self.find_recent_peers(now, tick);
         let is_confirmed = equal_peers.len() >= MATCH_QUORUM
             || own_count + recent_peers.union(equal_peers).len() >= AGREEMENT_QUORUM;
         if !is_confirmed {

@@ -1,6 +1,6 @@
 //! Decides which inputs this replica lists in each tick, and lists them again if they did not count.
 //!
-//! An owner lists an input again if its set was excluded or another open of the device replaced it,
+//! An owner lists an input again if its set was excluded or stalled, or another open of the device replaced it,
 //! and for 500 ms if periods end without 2 other listings. A resend adds a period.
 //!
 //! # Under load
@@ -16,7 +16,7 @@
 //! - **Saturation:** Over the first 350 ms of a backlog, the tick interval rises to 32 ms, as far as the sets stay
 //!   under 75% of their limit. From then on the hop bound falls over about 2.5 s instead of at once. Both end
 //!   within 1 s of the backlog, and when a tick has waited 1 s.
-//! - **Overload:** 1 s of backlog raises an alarm. Where reports are shared, only 5 owners
+//! - **Overload:** 1 s of backlog raises an alarm, which lasts 2 s longer. Where reports are shared, only 5 owners
 //!   list a command at once, and a device that reaches 3 replicas can wait over 1 s.
 //! - **Shedding:** Once a report has waited 650 ms in an overload that will not drain within 1 s,
 //!   the waiting unchanged reports are set aside until a set has room, for at most 2 s, unless the
@@ -36,9 +36,9 @@ use crate::pool::{Pool, Share};
 use crate::ranking::find_third_highest;
 use crate::saturation::Saturation;
 use crate::set_sizes::SetSizes;
-use crate::timing::{MAX_TICK_INTERVAL, TARGET_LATENCY, TICKS_IN_FLIGHT};
+use crate::timing::{MAX_TICK_INTERVAL, SHED_DURATION, TARGET_LATENCY, TICKS_IN_FLIGHT};
 use crate::{Limits, MAX_SET_INPUTS, Micros, SECOND, Settings};
-use vumara_protocol::{AGREEMENT_QUORUM, DeviceRoster, PackedInputs, ReplicaId};
+use vumara_protocol::{AGREEMENT_QUORUM, DeviceRoster, InputHeader, PackedInputs, ReplicaId};
 
 /// Four sets of a burst can so take a report of every sensor.
 const BURST_SET_FACTOR: usize = 8;
@@ -75,6 +75,7 @@ pub(crate) struct Lister {
     /// The latest such time that 3 replicas have had. All owners must drop the same reports.
     shedding_end: Micros,
     pub(crate) shed_count: u64,
+    alarm_end: Micros,
 }
 
 impl Lister {
@@ -103,11 +104,17 @@ impl Lister {
             stale_at: None,
             shedding_end: 0,
             shed_count: 0,
+            alarm_end: 0,
         }
     }
 
     pub(crate) fn is_overloaded(&self) -> bool {
         self.backlog_duration >= SECOND || self.throttle.is_active
+    }
+
+    /// Shedding can empty the queue for a moment, so the alarm outlasts the overload.
+    pub(crate) fn has_overload_alarm(&self, now: Micros) -> bool {
+        self.is_overloaded() || now < self.alarm_end
     }
 
     /// Returns how long ago an input without priority must have arrived to fit into this replica's
@@ -231,14 +238,29 @@ impl Lister {
         self.throttle.is_active = (self.throttle.is_active || is_stale)
             && (self.saturation.is_saturated() || self.backlog_duration >= SECOND);
         let shed_count = std::mem::take(&mut self.pool.shed_count);
-        self.shed_count += if self.is_overloaded() { shed_count } else { 0 };
+        if self.is_overloaded() {
+            self.shed_count += shed_count;
+            self.alarm_end = now + SHED_DURATION;
+        }
         inputs
     }
 
     /// Lets the inputs of this replica's `set` wait again.
     pub(crate) fn requeue_set(&mut self, set: &InputSet) {
+        self.requeue_selected(set, |_| true);
+    }
+
+    /// Lets the selected ones wait again.
+    pub(crate) fn requeue_selected(
+        &mut self,
+        set: &InputSet,
+        is_selected: impl Fn(&InputHeader) -> bool,
+    ) {
         let inputs = (set.inputs.unpack(MAX_SET_INPUTS)).expect("this replica packed them");
-        (self.pool).requeue_inputs(inputs.iter().map(|input| input.header), false);
+        (self.pool).requeue_inputs(
+            inputs.iter().map(|input| input.header).filter(is_selected),
+            false,
+        );
     }
 
     /// Lets the inputs wait again that `applied` did not count. With `is_committed` its batch is

@@ -310,6 +310,8 @@ pub struct Heartbeat {
     pub late_bound_us: u32,
     /// The bound by which the sender waits: the higher of those two, or the third highest that it knows of.
     pub applied_bound_us: u32,
+    /// The voters whose echoes of recent ticks the sender has received.
+    pub active_peers: ReplicaMask,
     /// The sender's last applied tick.
     pub applied_tick: u64,
     /// The last tick that the sender has applied and executed.

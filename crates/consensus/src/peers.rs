@@ -15,11 +15,12 @@
 
 use crate::clocks::WallClock;
 use crate::evidence::RecentStatements;
+use crate::late_bound::Links;
 use crate::message::Heartbeat;
 use crate::ranking::ReplicaList;
 use crate::timing::{
     ECHO_DELAY_FACTOR, HEARTBEAT_INTERVAL, IGNORE_DURATION, MAX_ECHO_DELAY, MAX_HOP_BOUND,
-    ROUND_TRIP_SAMPLE_COUNT, SILENCE_TIMEOUT, WINDOW_TICKS,
+    MAX_OPEN_TICKS, ROUND_TRIP_SAMPLE_COUNT, SILENCE_TIMEOUT, VOTE_LIFETIME, WINDOW_TICKS,
 };
 use crate::token_bucket::TokenBucket;
 use crate::{MILLISECOND, Micros, SECOND, Settings};
@@ -35,6 +36,8 @@ use vumara_protocol::{
 /// Signatures outside ticks. A correct peer sends about 10 a second, and 64 certificates at once
 /// to a replica that is catching up.
 const SIGNATURES_PER_S: u64 = 500;
+/// This many round trips in a row that are under half of the median replace all earlier ones.
+const RECENT_SAMPLE_COUNT: usize = 4;
 /// Ticks that start early because a peer abstains from them. A restart needs at most a window of them.
 const SKIPPED_TICKS_PER_S: u64 = 8;
 /// Batches and snapshots. Each device yields about 4 bytes of batches a second.
@@ -65,6 +68,10 @@ pub(crate) struct Peer {
     pub(crate) excluded_set_count: u64,
     /// They let the peer find out after a restart that its disk is old.
     pub(crate) recent_statements: RecentStatements,
+    /// The tick of its last echo.
+    echoed_tick: u64,
+    /// When its last echo of this replica's set arrived.
+    pub(crate) own_set_echoed_at: Option<Micros>,
     /// The tick of its last abstention.
     pub(crate) abstained_tick: u64,
     /// Its abstentions start no later tick early.
@@ -97,8 +104,10 @@ impl Peer {
     /// Records a statement of this peer that was not held before.
     pub(crate) fn record_statement(&mut self, statement: &Arc<TickStatement>) {
         self.recent_statements.record_statement(statement);
-        if statement.claim == Claim::Abstain {
-            self.abstained_tick = self.abstained_tick.max(statement.tick);
+        match statement.claim {
+            Claim::Abstain => self.abstained_tick = self.abstained_tick.max(statement.tick),
+            Claim::Echo(_) => self.echoed_tick = self.echoed_tick.max(statement.tick),
+            Claim::Votes { .. } => {}
         }
     }
 
@@ -117,6 +126,12 @@ impl Peer {
                 self.round_trips.pop_front();
             }
             (self.round_trips).push_back((now - heartbeat.returned_at).min(2 * MAX_HOP_BOUND));
+            // The median would take 8 heartbeats to show that a delay has ended, and the high value 13.
+            let older_count = self.round_trips.len().saturating_sub(RECENT_SAMPLE_COUNT);
+            let is_far_lower = |sample: &Micros| 2 * sample + HEARTBEAT_INTERVAL < self.round_trip;
+            if self.round_trips.range(older_count..).all(is_far_lower) {
+                self.round_trips.drain(..older_count);
+            }
             let mut samples: ArrayVec<_, ROUND_TRIP_SAMPLE_COUNT> =
                 self.round_trips.iter().copied().collect();
             samples.sort_unstable();
@@ -190,6 +205,8 @@ impl Peers {
             violation_count: 0,
             excluded_set_count: 0,
             recent_statements: RecentStatements::default(),
+            echoed_tick: 0,
+            own_set_echoed_at: None,
             abstained_tick: 0,
             max_skipped_tick: 0,
             skip_budget: TokenBucket::new(
@@ -232,6 +249,23 @@ impl Peers {
         self.iter_ids().filter(is_voting).collect()
     }
 
+    /// Returns [`Heartbeat::active_peers`]. A voter whose disk has stalled sends no echoes.
+    pub(crate) fn find_active_voters(&self, now: Micros, applied_tick: u64) -> ReplicaMask {
+        let is_active = |id: &ReplicaId| self[*id].echoed_tick + MAX_OPEN_TICKS >= applied_tick;
+        self.find_voters(now).iter().filter(is_active).collect()
+    }
+
+    /// Returns the links that the heartbeats and this replica's `active_peers` state.
+    pub(crate) fn find_links(&self, now: Micros, active_peers: ReplicaMask) -> Links {
+        let get_peers = |peer: &Peer| peer.get_heartbeat(now).map(|(_, it)| it.active_peers);
+        let mut masks = self
+            .peers
+            .each_ref()
+            .map(|it| get_peers(it).unwrap_or_default());
+        masks[self.own.index()] = active_peers;
+        Links::new(masks, self.find_voters(now))
+    }
+
     /// Returns by replica how late its echoes may be for lack of processor time, or 0 unless it votes.
     pub(crate) fn list_echo_delays(&self, now: Micros) -> [Micros; REPLICA_COUNT] {
         // After an outage, sets lack echoes for other reasons, and inputs have already waited.
@@ -264,6 +298,16 @@ impl Peers {
             .iter()
             .filter(|peer| peer.get_heartbeat(now).is_some());
         live.map(|peer| peer.high_round_trip).max().unwrap_or(0)
+    }
+
+    /// Returns the high round trip to the fourth nearest peer that has recently echoed this replica's set.
+    /// Echoes count even after their tick is decided, since liars can delay those of a correct peer.
+    pub(crate) fn compute_echoer_round_trip(&self, now: Micros) -> Micros {
+        let is_recent = |time: Micros| now < time + VOTE_LIFETIME;
+        let echoers = self
+            .iter_ids()
+            .filter(|id| self[*id].own_set_echoed_at.is_some_and(is_recent));
+        self.compute_quorum_round_trip(&echoers.collect::<ReplicaList<_>>())
     }
 
     /// Returns the median round trip to the fourth nearest of the `live` peers, which are sorted by it.

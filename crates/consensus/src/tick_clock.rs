@@ -13,7 +13,7 @@ use crate::timing::{
 };
 use crate::{MILLISECOND, Micros, Settings};
 use std::ops::RangeInclusive;
-use vumara_protocol::{AGREEMENT_QUORUM, MAX_FAULTY_COUNT};
+use vumara_protocol::{AGREEMENT_QUORUM, MAX_FAULTY_COUNT, ReplicaMask};
 
 /// A position counts 2^-20 ticks.
 const FRACTION_BITS: u32 = 20;
@@ -69,6 +69,8 @@ pub(crate) struct TickClock {
     pub(crate) queued_batch_count: u64,
     /// The interval that [`crate::pace::Pace`] has chosen.
     pub(crate) paced_interval: Micros,
+    /// See [`Heartbeat::active_peers`].
+    pub(crate) active_peers: ReplicaMask,
     /// See [`crate::saturation`].
     pub(crate) is_saturated: bool,
     pub(crate) interval: Micros,
@@ -100,6 +102,7 @@ impl TickClock {
             extension: 0,
             excess_round_trip: 0,
             extended_tick: 0,
+            active_peers: ReplicaMask::default(),
             is_saturated: false,
             queued_batch_count: 0,
             paced_interval: settings.min_tick_interval_us,
@@ -179,17 +182,6 @@ impl TickClock {
         (self.late_bound).record_tick(now, outcome, self.get_listing_tick());
     }
 
-    /// Returns [`TickOutcome::echoer_bound`]. `compute_round_trip` is called only if that matters.
-    pub(crate) fn compute_echoer_bound(
-        &self,
-        compute_round_trip: impl FnOnce() -> Micros,
-    ) -> Micros {
-        match self.late_bound.get_bound() {
-            0 => 0,
-            _ => compute_hop_bound(self.settings.min_hop_bound_us, compute_round_trip()),
-        }
-    }
-
     /// Returns the common interval, moved a little toward the one that the pace and the latency call for.
     /// Faulty replicas can choose among these values, and unequal intervals make the clocks drift apart.
     fn compute_own_interval(&self) -> Micros {
@@ -243,7 +235,12 @@ impl TickClock {
         let intervals = list_sorted(self.compute_own_interval(), &|_, heartbeat| {
             heartbeat.tick_interval_us.into()
         });
-        let [quorum_bound, farthest_bound] = [quorum_round_trip, longest_round_trip]
+        let round_trips = [
+            quorum_round_trip,
+            peers.compute_echoer_round_trip(now),
+            longest_round_trip,
+        ];
+        let [quorum_bound, echoer_bound, farthest_bound] = round_trips
             .map(|round_trip| compute_hop_bound(self.settings.min_hop_bound_us, round_trip));
         // A faulty peer can claim any distance, so the extension at most doubles the bound.
         let excess_bound = farthest_bound.saturating_sub(quorum_bound);
@@ -261,13 +258,14 @@ impl TickClock {
             heartbeat.hop_bound_us.into()
         });
         let measurements = Measurements {
-            voters: peers.find_voters(now),
+            links: peers.find_links(now, self.active_peers),
             common_bound: (find_third_highest(bounds.into_iter()))
                 .map_or(self.own_hop_bound, |bound| bound.min(MAX_HOP_BOUND)),
+            echoer_bound,
             farthest_bound,
         };
         self.measured_bound = measurements.common_bound.max(self.own_hop_bound);
-        (self.late_bound).record_measurements(measurements, self.get_listing_tick());
+        (self.late_bound).record_measurements(now, measurements, self.get_listing_tick());
         let stated_bound = self.own_hop_bound.max(self.late_bound.get_bound());
         let bounds = list_sorted(stated_bound, &|_, heartbeat| {
             heartbeat.hop_bound_us.max(heartbeat.late_bound_us).into()
@@ -302,6 +300,7 @@ impl TickClock {
             hop_bound_us: self.own_hop_bound as u32,
             late_bound_us: self.late_bound.get_bound() as u32,
             applied_bound_us: self.hop_bound as u32,
+            active_peers: self.active_peers,
             ..Heartbeat::default()
         }
     }

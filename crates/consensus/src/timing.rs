@@ -95,6 +95,9 @@ pub const ECHO_DELAY_PAUSE: Micros = 2 * SECOND;
 /// the time slices and disk stalls of a busy machine, and leaves most of the deadline.
 pub const SILENCE_TIMEOUT: Micros = 150 * MILLISECOND;
 
+/// Two liars cannot hold up a tick for this long on a timely network.
+pub const MIN_OUTAGE_DURATION: Micros = SECOND / 2;
+
 /// A peer's vote counts for at most this long, so a repaired replica counts as faulty for as long.
 /// It must cover a round trip, and is the deadline, which no slower link can meet.
 pub const VOTE_LIFETIME: Micros = SECOND;
@@ -106,6 +109,9 @@ pub const MAX_ORDERED_READING_AGE: Micros = 3 * SECOND;
 /// A new process resumes from its log without the answers of all peers only after this long, since
 /// a missing one may show that its disk is old. It leaves half of the deadline for the ticks.
 pub const ANSWER_TIMEOUT: Micros = 500 * MILLISECOND;
+
+/// It also resumes if the ticks of a rejoin would take longer than this, which leaves one ordering.
+pub const MAX_REJOIN_DURATION: Micros = 750 * MILLISECOND;
 
 /// A replica lists only as many inputs as it completed in this time, so that under overload a
 /// request waits about this long. It exceeds the latency of a tick on a national network.

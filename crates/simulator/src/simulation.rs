@@ -280,6 +280,7 @@ impl Simulation {
             }
         }
         world.update_connectivity();
+        world.check_rejoins();
         self.fleet.check_waits(world);
         self.count_faulty_ticks();
         self.sample_recovery();
@@ -319,34 +320,32 @@ impl Simulation {
         }
     }
 
-    /// A running, correct replica that does not yet answer from above `height`.
-    fn find_lagging_replica(&self, height: u64) -> Option<ReplicaId> {
-        ReplicaId::all().find(|replica| {
-            !self.world.safety.faulty.contains(*replica)
-                && self.hosts[replica.index()].is_running()
+    /// One of `replicas` that is running and correct, and does not yet answer from above `height`.
+    fn find_lagging_replica(&self, replicas: ReplicaMask, height: u64) -> Option<ReplicaId> {
+        (replicas.difference(self.world.safety.faulty).iter()).find(|replica| {
+            self.hosts[replica.index()].is_running()
                 && self.hosts[replica.index()].get_replying_height() <= Some(height)
         })
     }
 
-    /// Runs until every correct replica has caught up and every input so far is answered, and then
-    /// checks the history. End the faults that prevent either first.
-    pub fn finish(mut self) -> Report {
-        let (start, height) = (self.world.now, self.get_final_batch().height);
+    /// Runs until `replicas` answer from above `height` and every input up to `start` is answered,
+    /// which must be within `limit_us` of `start`.
+    fn check_catch_up(
+        &mut self,
+        replicas: ReplicaMask,
+        height: u64,
+        start: Micros,
+        limit_us: Micros,
+    ) {
         let is_settled = |simulation: &Self| {
-            simulation.find_lagging_replica(height).is_none()
+            simulation.find_lagging_replica(replicas, height).is_none()
                 && simulation.fleet.find_oldest_wait() > start
         };
-        // A replica with a wrong state restores the next checkpoint.
-        let checkpoint_us = self.world.config.settings.checkpoint_interval_ms * MILLISECOND;
-        let limit_us = match ReplicaId::all().any(|replica| self.is_diverged(replica)) {
-            true => CATCH_UP_LIMIT_US.max(checkpoint_us + SECOND),
-            false => CATCH_UP_LIMIT_US,
-        };
-        while !is_settled(&self) && self.world.now < start + limit_us {
+        while !is_settled(self) && self.world.now < start + limit_us {
             self.run_for(CHECK_INTERVAL_US);
         }
-        if !is_settled(&self) {
-            let replica = self.find_lagging_replica(height);
+        if !is_settled(self) {
+            let replica = self.find_lagging_replica(replicas, height);
             let message = format!(
                 "replica={replica:?} is not above height={height}, or an input from before \
                  time_us={start} is unanswered: {:?}",
@@ -359,6 +358,20 @@ impl Simulation {
             );
             self.world.add_violation(Check::CatchUp, message);
         }
+    }
+
+    /// Runs until every correct replica has caught up and every input so far is answered, and then
+    /// checks the history. End the faults that prevent either first.
+    pub fn finish(mut self) -> Report {
+        let (start, height) = (self.world.now, self.get_final_batch().height);
+        let diverged: ReplicaMask = ReplicaId::all()
+            .filter(|it| self.is_diverged(*it))
+            .collect();
+        self.check_catch_up(diverged.complement(), height, start, CATCH_UP_LIMIT_US);
+        // A replica with a wrong state restores the next checkpoint.
+        let checkpoint_us = self.world.config.settings.checkpoint_interval_ms * MILLISECOND;
+        let limit_us = CATCH_UP_LIMIT_US.max(checkpoint_us + SECOND);
+        self.check_catch_up(diverged, height, start, limit_us);
         self.review_replicas();
         self.fleet.check_history(&mut self.world);
         self.world.report

@@ -172,13 +172,6 @@ fn seed_with_an_exclusion_under_a_raised_hop_bound_keeps_the_deadline() {
     assert_eq!(run_seed(36_002_922).violations, []);
 }
 
-/// A report waits behind those of an outage. See `journal/deadline-tail.md`.
-#[test]
-#[should_panic(expected = "check: Deadline")]
-fn seed_with_a_late_report_after_an_outage_keeps_the_deadline() {
-    assert_eq!(run_seed_variant(2_031_171_061, 6).violations, []);
-}
-
 /// A change retired a block whose switch had begun to move, and its successor's controller proved the old position.
 #[test]
 fn seed_with_a_moving_switch_in_a_retired_block_permits_no_train() {
@@ -223,23 +216,36 @@ fn seed_with_a_proposal_after_a_stall_has_a_valid_history() {
     assert_eq!(run_seed(6_000_030_162).violations, []);
 }
 
-/// The cluster shed reports in an outage under load, and a sensor still skips one 0.3 s after its end.
-#[test]
-#[should_panic(expected = "check: Deadline")]
-fn seed_with_a_skipped_report_after_an_outage_keeps_the_deadline() {
-    assert_eq!(run_seed_variant(5_000_040_903, 2).violations, []);
+/// Runs the faults of `seeds` with other delays, so that no change of timing can hide an open bug.
+fn check_variants(seeds: &[u64]) {
+    for variant in 0..40 {
+        for seed in seeds {
+            assert_eq!(
+                run_seed_variant(*seed, variant).violations,
+                [],
+                "seed={seed} variant={variant}"
+            );
+        }
+    }
 }
 
-/// A dispatcher waits over 2 s beside 2 liars, after a restart of a needed replica that is 150 ms away.
+/// A report waits behind those of an outage under load, or its sensor still skips it. See `journal/deadline-tail.md`.
 #[test]
 #[should_panic(expected = "check: Deadline")]
-fn seed_with_liars_beside_unequal_replicas_keeps_the_stated_bound() {
-    assert_eq!(run_seed(10_000_000_316).violations, []);
+fn seeds_with_a_late_report_after_an_outage_keep_the_deadline() {
+    check_variants(&[30_001_604, 2_031_171_061, 5_000_040_903]);
 }
 
-/// An input waits over 1 s after partitions beside twins and slow execution. The cause is not traced.
+/// After an outage beside 2 liars, the open ticks end, and then a new session or a command needs 2 orderings.
 #[test]
 #[should_panic(expected = "check: Deadline")]
-fn seed_with_a_late_command_after_a_partition_keeps_the_deadline() {
-    assert_eq!(run_seed(5_000_100_206).violations, []);
+fn seeds_with_two_orderings_after_an_outage_keep_the_deadline() {
+    check_variants(&[920_010, 5_000_100_206, 40_019_913]);
+}
+
+/// A needed replica that is distant or slow returns beside 2 liars.
+#[test]
+#[should_panic(expected = "check: Deadline")]
+fn seeds_with_liars_beside_unequal_replicas_keep_the_stated_bound() {
+    check_variants(&[10_003_000_652, 10_005_000_014, 10_000_000_316]);
 }

@@ -38,7 +38,7 @@ impl Node {
             self.outbox.wake_at(now);
             // A poll can take as long as a job, so the two must overlap.
             if self.has_ledger_jobs() && self.may_count_next_tick(now) {
-                self.begin_ledger_job();
+                self.begin_ledger_job(now);
             }
         }
         self.skip_to_proven_batch(now, !is_applied && !self.awaits_ledger_job());
@@ -101,7 +101,7 @@ impl Node {
 
     fn apply_next_tick(&mut self, now: Micros) -> bool {
         let (own, number) = (self.identity.replica, self.ledger.get_applied_tick() + 1);
-        let Some(counted) = self.count_next_tick() else {
+        let Some(counted) = self.count_next_tick(now) else {
             return false;
         };
         let (sets, mut applied) = (counted.included_sets, counted.applied);
@@ -130,15 +130,11 @@ impl Node {
             self.clock.record_exclusion(number);
         }
         if own_set.is_some() {
-            let compute_round_trip = || {
-                let echoers: ReplicaList<_> = tick.find_own_set_echoers().iter().collect();
-                self.peers.compute_quorum_round_trip(&echoers)
-            };
             let outcome = TickOutcome {
                 tick: number,
+                latency: tick.started_at.map_or(0, |time| now.saturating_sub(time)),
                 included_owners: sets.iter().map(|set| set.owner).collect(),
                 disputed_owners: tick.get_disputed_owners(),
-                echoer_bound: self.clock.compute_echoer_bound(compute_round_trip),
             };
             self.clock.record_outcome(now, outcome);
         }

@@ -2,8 +2,11 @@
 
 use crate::confirmation::TickReport;
 use crate::live_votes::compute_vote_id;
-use crate::message::Message;
-use crate::test_support::{create_identities, deliver_reports, poll_challenge, start_node};
+use crate::message::{InputSet, Message};
+use crate::test_support::{
+    create_identities, create_report, create_set, deliver_reports, get_replica, poll_challenge,
+    start_node,
+};
 use crate::timing::{FIRST_TICK, HEARTBEAT_INTERVAL, PERIOD_TICKS, VOTE_LIFETIME, WINDOW_TICKS};
 use crate::{Action, HorizonRecord, LogRecord, Micros, Node};
 use std::sync::Arc;
@@ -202,4 +205,48 @@ fn replay_ends_with_the_newest_logged_batch_whichever_tick_is_applied() {
     node.participation.rejoin_after(FIRST_TICK);
     let _ = node.poll(0);
     assert_eq!(node.cursors.min_reply_height, Some(1));
+}
+
+/// Replicas 1 and 2 list an input in included sets, and replica 6 in an excluded one. Returns whether
+/// replica 0 adopts it while its peers have signed up to `max_signed_tick`.
+fn is_input_adopted(max_signed_tick: u64) -> bool {
+    let (mut node, tick) = (start_node(Vec::new()), FIRST_TICK + 1);
+    let challenge = poll_challenge(&mut node, 0);
+    deliver_votes(&mut node, 0, &[1, 2, 3, 4, 5].map(|index| (index, true)));
+    let (mut digests, input) = ([None; REPLICA_COUNT], [create_report(0, 1)]);
+    for (index, input_count) in [(1, 1), (2, 1), (3, 0), (4, 0), (5, 0), (6, 1)] {
+        let set = InputSet {
+            tick,
+            ..create_set(index, &input[..input_count])
+        };
+        digests[index] = (index < 6).then(|| set.compute_digest());
+        node.handle_message(0, get_replica(index), Message::Set(set.into()));
+    }
+    let votes = Claim::Votes {
+        ballot: 1,
+        yes: (1..6).map(get_replica).collect(),
+        no: ReplicaMask::default(),
+    };
+    for identity in &create_identities()[1..6] {
+        let claims = [Claim::Echo(digests), votes.clone()];
+        let statements = claims.map(|claim| TickStatement::sign(identity, tick, claim).into());
+        node.handle_message(0, identity.replica, Message::Statements(statements.into()));
+    }
+    let ids = [[None; REPLICA_COUNT], digests].map(|digests| compute_vote_id(&digests));
+    let report = TickReport {
+        max_signed_tick: Some(max_signed_tick),
+        decisions: Some((FIRST_TICK, ids.into())),
+    };
+    deliver_reports(&mut node, 0, challenge, &[1, 2, 3, 4, 5], report);
+    assert!(is_applied(&mut node, 0));
+    let _ = node.poll(0);
+    assert_eq!(node.get_status(0).tick, tick);
+    node.lister.pool.count_waiting() > 0
+}
+
+/// Replica 6 may have become faulty after the repair of 1 and 2.
+#[test]
+fn listings_of_successive_liars_do_not_add_up_to_an_adoption() {
+    assert!(is_input_adopted(FIRST_TICK + WINDOW_TICKS));
+    assert!(!is_input_adopted(FIRST_TICK + WINDOW_TICKS + 1));
 }

@@ -4,7 +4,9 @@
 //! meanwhile makes that obsolete. So a job acts like a later decision.
 
 use super::Node;
+use crate::Micros;
 use crate::ledger::{CountedTick, DecidedSets, FinishedLedgerJob, LedgerJob, is_period_end};
+use crate::timing::PERIOD_TICKS;
 use vumara_protocol::{AGREEMENT_QUORUM, ReplicaMask};
 
 #[derive(Debug, Default)]
@@ -47,8 +49,8 @@ impl Node {
     }
 
     /// Advances the ledger by the next tick, which is decided, unless that lacks a set or its job's result.
-    pub(super) fn count_next_tick(&mut self) -> Option<CountedTick> {
-        let sets = self.list_decided_sets()?;
+    pub(super) fn count_next_tick(&mut self, now: Micros) -> Option<CountedTick> {
+        let sets = self.list_decided_sets(now)?;
         let finished = self.ledger_jobs.finished.take();
         if self.ledger_jobs.tick == self.ledger.get_applied_tick() + 1 {
             let FinishedLedgerJob { ledger, counted } = finished?;
@@ -60,8 +62,8 @@ impl Node {
     }
 
     /// Begins the job of the next tick, which is decided and has none, if it is large enough.
-    pub(super) fn begin_ledger_job(&mut self) {
-        if let Some(sets) = self.list_decided_sets() {
+    pub(super) fn begin_ledger_job(&mut self, now: Micros) {
+        if let Some(sets) = self.list_decided_sets(now) {
             self.offer_ledger_job(sets);
         }
     }
@@ -77,13 +79,20 @@ impl Node {
         None
     }
 
-    fn list_decided_sets(&self) -> Option<DecidedSets> {
+    fn list_decided_sets(&self, now: Micros) -> Option<DecidedSets> {
         let (own, number) = (self.identity.replica, self.ledger.get_applied_tick() + 1);
         let tick = self.ticks.get_tick(number)?;
         let included = Vec::from_iter(tick.list_included_sets()?.into_iter().cloned());
         let mut excluded = Vec::new();
+        // A liar can send an excluded set at any time, so it must not add to the listings of repaired ones.
+        let first_tick = (number + 1).saturating_sub(number % PERIOD_TICKS);
+        let is_recent = (self.confirmations).is_recent(
+            now,
+            first_tick,
+            self.participation.get_max_signed_tick(),
+        );
         // With fewer sets the hop bound rises, and their owners list their inputs again.
-        if included.len() >= AGREEMENT_QUORUM && !is_period_end(number) {
+        if included.len() >= AGREEMENT_QUORUM && !is_period_end(number) && is_recent {
             let mut set_sizes = self.lister.set_sizes;
             set_sizes.record_sets(included.iter().map(|set| &**set));
             let owners: ReplicaMask = included.iter().map(|set| set.owner).chain([own]).collect();

@@ -81,7 +81,11 @@ struct Cursors {
     /// The voters at the last poll, including this replica.
     voters: ReplicaMask,
     heartbeat_sent_at: Option<Micros>,
+    /// The highest tick whose own set was requeued in an outage.
+    requeued_tick: u64,
     repaired_at: Micros,
+    /// The last two readings of the tick that a correct peer has applied, with their times.
+    peers_ticks: [(Micros, u64); 2],
     /// By peer, when its next proof of a checkpoint may be verified.
     checkpoint_proof_at: [Micros; REPLICA_COUNT],
     /// The highest hop bound that a timer of a tick may be based on.

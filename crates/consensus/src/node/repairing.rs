@@ -10,6 +10,17 @@ use crate::timing::{TICKS_IN_FLIGHT, WINDOW_TICKS, compute_repair_interval};
 use vumara_protocol::{MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
 impl Node {
+    /// Returns the tick through which this replica has missed messages, however late it started those
+    /// ticks: a correct peer applied it a repair interval or a whole latency ago.
+    fn find_missed_tick(&mut self, now: Micros) -> u64 {
+        let peers_tick = self.get_peers_applied_tick(now);
+        let [earlier, later] = &mut self.cursors.peers_ticks;
+        if now >= later.0 + compute_repair_interval(self.clock.measured_bound) {
+            *earlier = std::mem::replace(later, (now, peers_tick));
+        }
+        (earlier.1).clamp(peers_tick.saturating_sub(TICKS_IN_FLIGHT), peers_tick)
+    }
+
     /// Once per round trip, asks all peers for the missing statements of the ticks that are overdue,
     /// and half as often one of the `live` peers for each missing set.
     pub(super) fn repair_ticks(&mut self, now: Micros, live: &[ReplicaId]) {
@@ -17,8 +28,7 @@ impl Node {
         if now < self.cursors.repaired_at + compute_repair_interval(self.clock.measured_bound) {
             return;
         }
-        // A replica that is a whole latency behind has missed messages, however late it started the tick.
-        let missed_tick = (self.get_peers_applied_tick(now)).saturating_sub(TICKS_IN_FLIGHT);
+        let missed_tick = self.find_missed_tick(now);
         let first_tick = self.ledger.get_applied_tick() + 1;
         let last_tick = (first_tick + WINDOW_TICKS - 1).min(self.pipeline.get_known_key_tick());
         let incomplete_ticks: Vec<_> = (first_tick..=last_tick)

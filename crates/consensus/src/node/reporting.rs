@@ -82,7 +82,7 @@ impl Node {
             hop_bound_us: self.clock.hop_bound,
             split_tick_count: self.cursors.split_tick_count,
             pending_input_count: self.lister.pool.count_waiting() as u64,
-            is_overloaded: self.lister.is_overloaded(),
+            is_overloaded: self.lister.has_overload_alarm(now),
             shed_input_count: self.lister.shed_count,
             clock_offset_ms: -offsets_ms[offsets_ms.len() / 2],
             execution_alarm: execution.alarm.as_ref().map(|alarm| alarm.reason.clone()),

@@ -7,8 +7,9 @@ use crate::ranking::{ReplicaList, find_third_highest};
 use crate::tick::{Context, Role, Tick};
 use crate::timing::{
     ANSWER_TIMEOUT, ECHO_DELAY_PAUSE, HEARTBEAT_INTERVAL, MAX_EXECUTION_LAG,
-    MAX_HEARTBEAT_INTERVAL, MAX_LISTING_LAG, MAX_TICK_INTERVAL, SILENCE_TIMEOUT, TICKS_IN_FLIGHT,
-    WINDOW_TICKS, compute_stall_timeout,
+    MAX_HEARTBEAT_INTERVAL, MAX_LISTING_LAG, MAX_OPEN_TICKS, MAX_REJOIN_DURATION,
+    MAX_TICK_INTERVAL, MIN_OUTAGE_DURATION, SILENCE_TIMEOUT, TICKS_IN_FLIGHT, WINDOW_TICKS,
+    compute_stall_timeout,
 };
 use crate::{Action, LogRecord, Micros, RelayCommand};
 use std::sync::Arc;
@@ -21,8 +22,6 @@ use vumara_protocol::{
 pub(super) const MAX_UNCERTIFIED_TICKS: u64 = 16 * WINDOW_TICKS;
 /// A set takes a heartbeat along if the last one is at least this old.
 const MIN_SHARED_HEARTBEAT_INTERVAL: Micros = HEARTBEAT_INTERVAL * 3 / 4;
-/// Two liars cannot hold up a tick for this long on a timely network.
-const MIN_OUTAGE_DURATION: Micros = crate::SECOND / 2;
 
 impl Node {
     /// Performs the effects whose records have become durable.
@@ -156,12 +155,28 @@ impl Node {
         }
     }
 
+    /// The sets that were sent during an outage may be excluded, which shows only a latency after its end.
+    /// So their inputs with priority are also listed in the next one.
+    fn requeue_stalled_sets(&mut self, now: Micros) {
+        if self.get_waiting_time(now) < MIN_OUTAGE_DURATION || self.lister.is_overloaded() {
+            return;
+        }
+        let first_tick = (self.cursors.requeued_tick).max(self.ledger.get_applied_tick()) + 1;
+        for number in first_tick..=self.cursors.listed_tick {
+            self.cursors.requeued_tick = number;
+            if let Some(set) = self.ticks.get_tick(number).and_then(Tick::get_own_set) {
+                (self.lister).requeue_selected(set, |header| !header.is_unchanged_report());
+            }
+        }
+    }
+
     pub(super) fn advance_clock(&mut self, now: Micros, live: &[ReplicaId]) {
         let applied_tick = self.ledger.get_applied_tick();
         let max_open_tick =
             (self.participation.get_max_open_tick()).min(self.get_max_budgeted_tick());
         let last_tick = max_open_tick.clamp(applied_tick, applied_tick + WINDOW_TICKS);
         self.skip_abstained_ticks(now, last_tick);
+        self.requeue_stalled_sets(now);
         // A started tick has its set, so turning the clock back would leave new inputs unlisted.
         let first_tick = self.cursors.skipped_tick.max(self.cursors.started_tick);
         let ticks = first_tick.clamp(applied_tick, last_tick)..=last_tick;
@@ -177,6 +192,7 @@ impl Node {
                 .pipeline
                 .execution
                 .count_queued_batches(committed_height);
+            self.clock.active_peers = self.peers.find_active_voters(now, applied_tick);
             self.choose_pace(now, live);
             (self.clock).synchronize(now, &self.peers, self.peers.compute_quorum_round_trip(live));
             self.clock.advance(now, ticks);
@@ -235,10 +251,16 @@ impl Node {
                 .is_some_and(|time| now >= time + MIN_SHARED_HEARTBEAT_INTERVAL)
     }
 
-    /// The next set normally comes earlier.
+    /// The next set normally comes earlier. If only a link's delay has lengthened the ticks, heartbeats stay
+    /// frequent, so that the hop bound soon follows its end.
     fn get_heartbeat_interval(&self) -> Micros {
-        (self.clock.interval + self.clock.interval / 4)
-            .clamp(HEARTBEAT_INTERVAL, MAX_HEARTBEAT_INTERVAL)
+        let needed_interval =
+            (self.clock.paced_interval).max(self.clock.starvation.compute_min_interval());
+        let interval = match self.clock.measured_bound > self.clock.interval {
+            true => self.clock.interval.min(2 * needed_interval),
+            false => self.clock.interval,
+        };
+        (interval + interval / 4).clamp(HEARTBEAT_INTERVAL, MAX_HEARTBEAT_INTERVAL)
     }
 
     fn get_heartbeat_deadline(&self) -> Micros {
@@ -417,7 +439,10 @@ impl Node {
             let is_stalled = self.is_stalled(now)
                 || self.cursors.is_applied_tick_short
                 || self.is_quorum_lacking(now);
-            let is_needed = is_stalled && is_informed && applied_tick >= peers_tick && is_complete;
+            // They can also slow the ticks of a rejoin, while a device needs this replica's listings.
+            let is_slow = MAX_OPEN_TICKS * self.clock.interval > MAX_REJOIN_DURATION;
+            let is_needed =
+                (is_stalled || is_slow) && is_informed && applied_tick >= peers_tick && is_complete;
             let plausible_tick = applied_tick
                 .max(peers_tick)
                 .saturating_add(2 * WINDOW_TICKS);

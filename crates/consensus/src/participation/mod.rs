@@ -6,7 +6,7 @@
 //!
 //! 1. **Rejoin.** Its fresh nonce is in a set that tick `m` includes. No earlier process knew `m` to be
 //!    decided, so none signed above `m + MAX_OPEN_TICKS`, and this one participates from there.
-//! 2. **Resume.** The cluster is stalled, 4 peers have shown its last statements, and the log covers those.
+//! 2. **Resume.** The cluster is stalled or slow, 4 peers have shown its last statements, and the log covers those.
 //!    It then trusts the log: it abstains up to the logged horizon, and votes as the log allows.
 //!
 //! The log need not cover ticks in which the replica counts as faulty anyway, so a repaired liar can

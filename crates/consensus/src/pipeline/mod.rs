@@ -5,7 +5,7 @@
 //! returning replicas. The batch of every 16th tick gets such a certificate too, for
 //! observers, and so that a returning replica fetches large batches from more peers at once.
 //!
-//! **Checkpoints.** At the first period's end in every 8 s or 4,096 ticks, after one input per device
+//! **Checkpoints.** At the first period's end in every 8 s or 4,096 ticks (256 while batch time stands still), after one input per device
 //! (at least 500,000), and within 512 ticks of a key proposal, a replica copies its state. Another
 //! thread syncs the copy, and then the replica signs its root.
 //! Three signatures certify a checkpoint, and five allow pruning the log. A replica whose root
@@ -62,8 +62,11 @@ use vumara_protocol::{
     KEY_ACTIVATION_TICKS, ReplicaId, SnapshotImage,
 };
 
-/// The most ticks between two checkpoints. Batch time stands still while ticks include under 5 sets.
+/// The most ticks between two checkpoints.
 const MAX_CHECKPOINT_TICKS: u64 = 4_096;
+/// The same while batch time stands still, because ticks include under 5 sets. The sets then grow with
+/// the unanswered inputs, and this many ticks of the largest ones fit into the log's limit.
+const MAX_STALLED_CHECKPOINT_TICKS: u64 = 256;
 /// A checkpoint also follows this many inputs, or one per device if that is more. A start replays
 /// them in about 0.3 s. See `journal/return-under-load.md`.
 const MIN_CHECKPOINT_INPUT_COUNT: u64 = 500_000;
@@ -102,6 +105,8 @@ pub(crate) struct BatchPipeline {
     pub(crate) archived_height: u64,
     /// The last dispatched or restored batch that has a snapshot.
     last_checkpoint: BatchId,
+    /// The time of the last dispatched or restored end of a period.
+    period_time_ms: u64,
     /// In the batches that were dispatched since then.
     dispatched_input_count: u64,
     /// Whether the log or the batches exceed their limit, and `last_checkpoint` can become stable.
@@ -149,6 +154,7 @@ impl BatchPipeline {
             snapshot_height: base.batch.height,
             archived_height: u64::MAX,
             last_checkpoint: BatchId::default(),
+            period_time_ms: 0,
             dispatched_input_count: 0,
             must_prune: false,
             has_key_command: false,
@@ -386,11 +392,14 @@ impl BatchPipeline {
         let (interval, last_interval) = (get_interval(batch), get_interval(self.last_checkpoint));
         let tick_count = batch.tick.saturating_sub(self.last_checkpoint.tick);
         let device_count = self.identity.cluster.roster.device_count();
+        let is_stalled =
+            std::mem::replace(&mut self.period_time_ms, batch.time_ms) == batch.time_ms;
         // Faulty replicas can move batch time back and forth between the clocks of correct ones.
         let is_checkpoint = interval > last_interval
             || (interval < last_interval
                 && tick_count * NOMINAL_TICK_MS >= self.checkpoint_interval.get_agreed_ms())
             || tick_count >= MAX_CHECKPOINT_TICKS
+            || (is_stalled && tick_count >= MAX_STALLED_CHECKPOINT_TICKS)
             || self.dispatched_input_count >= MIN_CHECKPOINT_INPUT_COUNT.max(device_count.into())
             || (self.has_key_command && batch.tick.is_multiple_of(KEY_CHECKPOINT_TICKS));
         if is_checkpoint {
@@ -400,7 +409,7 @@ impl BatchPipeline {
     }
 
     fn record_checkpoint(&mut self, batch: BatchId) {
-        self.last_checkpoint = batch;
+        (self.last_checkpoint, self.period_time_ms) = (batch, batch.time_ms);
         self.dispatched_input_count = 0;
         self.has_key_command = false;
     }
@@ -516,7 +525,7 @@ mod tests {
         let (inputs, mut heights) = (EncodedInputs::encode(&reports), Vec::new());
         for height in start_height + 1..=512 {
             let (parent, tick) = (pipeline.chain.get_committed(), FIRST_TICK + height);
-            let batch = Batch::new(parent, tick, 0, Vec::new(), inputs.clone());
+            let batch = Batch::new(parent, tick, height, Vec::new(), inputs.clone());
             pipeline.chain.add_batch(Arc::new(batch));
             let batch = pipeline.chain.commit_next().unwrap().id();
             pipeline.dispatch_batches(0, None, outbox);
@@ -539,7 +548,11 @@ mod tests {
 
     #[test]
     fn checkpoints_continue_while_batch_time_stands_still() {
-        assert_eq!(list_checkpoints(|_| 0), [64, 4_160, 8_256]);
+        assert_eq!(list_checkpoints(|_| 0)[..3], [64, 320, 576]);
+        assert_eq!(
+            list_checkpoints(|offset| offset / PERIOD_TICKS),
+            [64, 4_160, 8_256]
+        );
     }
 
     #[test]

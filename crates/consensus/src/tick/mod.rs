@@ -437,14 +437,6 @@ impl Tick {
         }
     }
 
-    /// Returns the peers that have echoed this replica's set.
-    pub(crate) fn find_own_set_echoers(&self) -> ReplicaMask {
-        let digest = self.sets.get_direct(self.own).map(|(digest, _)| digest);
-        let is_support =
-            |claim: &Claim| matches!(claim, Claim::Echo(echo) if echo[self.own.index()] == digest);
-        (self.find_signers(is_support)).difference(ReplicaMask::of(self.own))
-    }
-
     #[cfg(test)]
     pub(crate) fn count_statements(&self) -> [usize; 2] {
         [

@@ -402,7 +402,7 @@ fn replica_fetches_withheld_sets_as_fast_as_its_peers_accept_them() {
         topology: Topology::NATIONAL,
         ..create_config()
     };
-    for (config, byte_count) in [(create_config(), 16_000), (national, 32_000)] {
+    let run_attack = |config, byte_count| {
         let mut cluster = Cluster::start(config);
         let strategy = Strategy {
             period_ticks: 1,
@@ -430,5 +430,15 @@ fn replica_fetches_withheld_sets_as_fast_as_its_peers_accept_them() {
         cluster.begin_attack(&[X, Y], PeerFault::Adaptive(strategy));
         cluster.run_for_ms(5_000);
         cluster.finish_within(500);
-    }
+    };
+    run_attack(create_config(), 16_000);
+    check_seeds(0..16, |seed| {
+        run_attack(
+            Config {
+                seed,
+                ..national.clone()
+            },
+            32_000,
+        )
+    });
 }

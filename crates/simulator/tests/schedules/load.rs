@@ -1,7 +1,6 @@
 //! National loads on links with loss and limited bandwidth.
 
 use crate::support::*;
-use vumara_authority::{Command, RestrictionId};
 use vumara_simulator::{Config, Fault, MILLISECOND, SECOND, Topology};
 
 /// A railway of 4,000 trains and 60,000 sensors.
@@ -52,13 +51,8 @@ fn overload_cluster(mut cluster: Cluster, reports_per_s: u64, recovery_ms: u64) 
     cluster
         .simulation
         .begin_fault(Fault::Load { reports_per_s });
-    cluster.run_for_ms(4_000);
-    // The alarm pauses whenever shedding has emptied the queue.
-    let mut is_overloaded = false;
-    for _ in 0..20 {
-        cluster.run_for_ms(100);
-        is_overloaded |= cluster.get_status(A).is_overloaded;
-    }
+    cluster.run_for_ms(6_000);
+    let is_overloaded = cluster.get_status(A).is_overloaded;
     assert!(is_overloaded, "{:?}", cluster.simulation.take_waits());
     (cluster.simulation).begin_fault(Fault::Load {
         reports_per_s: reports_per_s / 10,
@@ -116,9 +110,12 @@ fn requests_keep_the_deadline_while_the_links_are_overloaded() {
     run_overload(create_slow_link_config(60_000), 600_000, 3_000 + 1_000).finish_within(1_000);
 }
 
-/// The later load is just under that of a national railway.
-#[track_caller]
-fn check_recovery_of_slow_links(config: Config) {
+/// The later load is just under that of a national railway. See `journal/bugs/bug-link-overload-misses-deadline.md`.
+fn check_recovery_of_slow_links(seed: u64) {
+    let config = Config {
+        seed,
+        ..create_slow_link_config(100_000)
+    };
     let waits = run_overload(config, 300_000, 3_000).simulation.take_waits();
     assert!(
         waits.get_longest() <= SECOND,
@@ -126,32 +123,33 @@ fn check_recovery_of_slow_links(config: Config) {
     );
 }
 
-/// See `journal/bugs/bug-link-overload-misses-deadline.md`.
 #[test]
 fn reports_keep_the_deadline_3_s_after_an_overload_of_the_links() {
-    for seed in 0..8 {
-        check_recovery_of_slow_links(Config {
-            seed,
-            ..create_slow_link_config(100_000)
-        });
-    }
+    check_seeds(0..8, check_recovery_of_slow_links);
 }
 
-/// Such a lift waits for a probe, so it takes two round trips. Next to the replicas, they take 680 to
-/// 900 ms in most seeds, so this console is 150 ms away.
+#[test]
+fn seeds_8_to_23_keep_the_deadline_3_s_after_an_overload_of_the_links() {
+    check_seeds(8..24, check_recovery_of_slow_links);
+}
+
+#[test]
+fn seeds_24_to_39_keep_the_deadline_3_s_after_an_overload_of_the_links() {
+    check_seeds(24..40, check_recovery_of_slow_links);
+}
+
+/// Such a lift waits for a probe, so it is ordered twice. About half of the seeds miss the deadline.
 #[test]
 #[should_panic(expected = "the deadline is missed during the overload")]
 fn lifts_without_a_serial_keep_the_deadline_in_an_overload_of_the_links() {
-    for seed in 1..12 {
-        let mut cluster = Cluster::start_scripted(Config {
+    for seed in 0..12 {
+        let mut cluster = Cluster::start(Config {
             seed,
-            device_delay_us: 75 * MILLISECOND,
             is_overloaded: true,
             ..create_slow_link_config(100_000)
         });
-        let id = RestrictionId(0);
-        (0..30).for_each(|_| cluster.simulation.send_command(Command::Lift { id }));
-        overload_cluster(cluster, 600_000, 0);
+        cluster.simulation = cluster.simulation.omit_serials();
+        overload_cluster(cluster, 300_000, 3_000);
     }
 }
 
@@ -204,7 +202,7 @@ fn load_near_the_capacity_keeps_the_deadline_after_an_overload() {
 /// Ticks of over 1 s end the saturation, and the sensors must stay throttled.
 #[test]
 fn load_keeps_the_deadline_after_an_overload_of_30_s() {
-    for seed in 4..7 {
+    for seed in [4, 5, 6, 8] {
         check_recovery_near_capacity(seed, 3, 30_000, None);
     }
 }

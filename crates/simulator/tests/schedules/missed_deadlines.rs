@@ -7,8 +7,6 @@
 //!   In the log: Ticks advance. Usually 2 replicas are faulty, and the device opens a session or
 //!   reaches only 3 replicas.
 //! - **Upgrade.** The state is written 3 times in sequence. In the log: All replicas stop and start.
-//! - **Start on slow links.** The first 32 ticks split, and their evidence fills links of 12
-//!   Mbit/s. In the log: The first 1.5 s, with hop bounds over 100 ms
 //! - **Replay.** After a restart of all replicas, most execute the batches since their snapshots
 //!   slowly. In the log: Ticks advance, and the executed heights of all but 2 replicas lag.
 
@@ -21,7 +19,7 @@ use vumara_consensus::message::{Heartbeat, Message};
 use vumara_consensus::timing::PERIOD_TICKS;
 use vumara_simulator::{
     Check, Config, Damage, Fault, Healing, LinkSet, MILLISECOND, MessageKind, Report, SECOND,
-    Topology, run_seed,
+    Topology, run_seed, run_seed_variant,
 };
 
 /// Any violation other than a missed deadline fails with another message.
@@ -93,9 +91,8 @@ fn replica_that_reads_the_backlog_of_a_long_pause_keeps_the_deadline() {
 }
 
 /// The open ticks need further ballots, and then a new client needs 2 orderings: an open and its
-/// input. The liars make each take 300 ms, and about 1 seed in 20 has a third delay.
+/// input. The liars make each take 300 ms.
 #[test]
-#[should_panic(expected = "the deadline is missed")]
 fn new_sessions_after_a_partition_keep_the_deadline_beside_2_liars_on_a_national_network() {
     let strategy = Strategy {
         period_ticks: 16,
@@ -171,7 +168,6 @@ fn open_sessions_on_limited_disks(seed: u64) -> Cluster {
 
 /// All replicas resume within 200 ms, with 32 ticks at once. Those split, and their evidence fills the links.
 #[test]
-#[should_panic(expected = "the deadline is missed")]
 fn cluster_that_starts_on_links_of_12_mbit_keeps_the_deadline() {
     assert_deadline_is_kept((200..400).map(|seed| {
         let mut config = create_site_config(0, &[]);
@@ -307,4 +303,35 @@ fn assert_upgrade_keeps_deadline(snapshot_us: u64) {
     cluster.simulation.start_upgrade();
     assert!((cluster.simulation).run_until(60 * SECOND, |it| !it.is_changing()));
     assert_deadline_is_kept([cluster]);
+}
+
+#[test]
+fn reports_after_an_outage_under_load_keep_the_deadline_beside_2_liars_on_a_national_network() {
+    assert_deadline_is_kept((0..8).map(|seed| {
+        let mut cluster = Cluster::start_scripted(Config {
+            seed,
+            topology: Topology::NATIONAL,
+            sync_us: 3_000,
+            spare_block_count: 30_000,
+            ..create_site_config(0, &[C, D])
+        });
+        cluster.simulation.begin_fault(Fault::Load {
+            reports_per_s: 15_000,
+        });
+        cluster.begin_attack(&[C, D], PeerFault::PartialProposal);
+        cluster.begin_attack(&[C, D], PeerFault::Adaptive(Strategy::LATE_ECHO));
+        cluster.run_for_ms(1_000);
+        let partition = cluster.partition_replicas(&[C, X], Healing::Retransmit);
+        let silence = cluster.partition_replicas(&[D], Healing::Silent);
+        cluster.run_for_ms(3_300);
+        cluster.simulation.end_fault(silence);
+        cluster.simulation.end_fault(partition);
+        cluster
+    }));
+}
+
+#[test]
+fn device_keeps_the_deadline_while_the_sets_of_its_3_replicas_are_excluded() {
+    (0..150)
+        .for_each(|variant| assert_no_deadline_is_missed(run_seed_variant(40_015_360, variant)));
 }

@@ -2,9 +2,11 @@
 
 use crate::support::*;
 use vumara_adversary::peer::{Obstruction, PeerFault};
-use vumara_consensus::message::Message;
+use vumara_consensus::message::{Heartbeat, Message};
 use vumara_protocol::{Ballot, Claim, ReplicaId, TickStatement};
-use vumara_simulator::{Config, Delivery, Fault, FaultId, Healing, MILLISECOND, Topology};
+use vumara_simulator::{
+    Config, Delivery, Fault, FaultId, Healing, LinkSet, MILLISECOND, MessageKind, Topology,
+};
 
 /// E is alone at a distant site, and the others are 0.2 ms apart.
 fn create_distant_config(round_trip_ms: u64) -> Config {
@@ -176,6 +178,61 @@ fn hop_bound_that_liars_raised_in_an_outage_ends_with_it() {
     cluster.run_for_ms(1_000);
     assert!(cluster.get_status(A).hop_bound_us < 10 * MILLISECOND);
     cluster.finish_recovery_within(400);
+}
+
+/// Three correct replicas hear all others throughout. In the second case, all heartbeats continue.
+#[test]
+fn hop_bound_that_liars_raised_ends_with_the_fault_of_one_link() {
+    let links = LinkSet::one_way(to_mask(&[B]), to_mask(&[D]));
+    let cut = Fault::Partition {
+        links,
+        healing: Healing::Reconnect,
+    };
+    let loss = Fault::SelectiveLoss {
+        links,
+        kinds: vec![MessageKind::Echo, MessageKind::Set, MessageKind::Relay],
+    };
+    for fault in [cut, loss] {
+        let mut cluster = Cluster::start_scripted(create_distant_config(0));
+        begin_obstruction(&mut cluster, &[X, Y], Obstruction::Exclusions);
+        println!("fault={fault:?}");
+        let fault = cluster.simulation.begin_fault(fault);
+        cluster.run_for_ms(30_000);
+        assert!(cluster.get_status(A).hop_bound_us > 400 * MILLISECOND);
+        cluster.simulation.end_fault(fault);
+        cluster.run_for_ms(2_000);
+        cluster.finish_recovery_within(1_000);
+    }
+}
+
+/// After the outage, X and Y send no sets to B, whose echoes then follow the decisions. To A they seem far away.
+#[test]
+fn liars_cannot_keep_the_hop_bound_raised_after_an_outage() {
+    let mut cluster = Cluster::start_scripted(create_distant_config(0));
+    let attack = begin_obstruction(&mut cluster, &[X, Y], Obstruction::Exclusions);
+    let partition = cluster.partition_replicas(&[E], Healing::Reconnect);
+    cluster.set_filter(&[], |from, to, message| match message {
+        Message::Heartbeat(heartbeat) if is_faulty(from) => {
+            let delay_us = u64::from(to == A) * 500 * MILLISECOND;
+            replace_with(Message::Heartbeat(Heartbeat {
+                returned_at: heartbeat.returned_at.saturating_sub(delay_us),
+                late_bound_us: u32::MAX,
+                ..heartbeat.clone()
+            }))
+        }
+        _ => drop_if(is_faulty(from) && to == B && matches!(message, Message::Set(_))),
+    });
+    cluster.run_for_ms(12_000);
+    cluster.simulation.end_fault(attack);
+    cluster.run_for_ms(2_000);
+    cluster.simulation.end_fault(partition);
+    cluster.run_for_ms(4_000);
+    let hop_bound_us = cluster.get_status(A).hop_bound_us;
+    assert!(
+        hop_bound_us < 20 * MILLISECOND,
+        "hop_bound_us={hop_bound_us}"
+    );
+    cluster.finish();
 }
 
 /// The liars exclude only 1 or 2 owners, so the hop bound does not rise. A client reaches A, B and C.

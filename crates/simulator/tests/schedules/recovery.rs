@@ -2,13 +2,14 @@
 
 use crate::agreement::{create_echo, create_votes, inject_set};
 use crate::support::*;
+use std::collections::{BTreeMap, BTreeSet};
 use vumara_adversary::peer::{HeartbeatLies, PeerFault, Strategy};
 use vumara_consensus::Phase;
 use vumara_consensus::agreement::get_coordinator;
 use vumara_consensus::coordination::FIRST_COORDINATED_BALLOT;
 use vumara_consensus::message::Message;
 use vumara_consensus::timing::TICKS_IN_FLIGHT;
-use vumara_protocol::{Claim, REPLICA_COUNT};
+use vumara_protocol::{Claim, InputKind, REPLICA_COUNT};
 use vumara_simulator::{Config, Delivery, Fault, Healing, MILLISECOND, Topology};
 
 fn is_echo(message: &Message) -> bool {
@@ -71,7 +72,7 @@ fn repairs_follow_each_other_within_a_round_trip() {
     let mut cluster = Cluster::start(create_site_config(50, &[X, Y]));
     cluster.stop_replicas(&[X, Y]);
     let tick = cluster.find_future_tick();
-    let mut lost_rounds = std::collections::BTreeSet::new();
+    let mut lost_rounds = BTreeSet::new();
     cluster.set_filter(&[], move |from, to, message| {
         let round = (from, to, is_echo(message), has_vote(message));
         drop_if(get_tick(message) == Some(tick) && lost_rounds.insert(round))
@@ -152,8 +153,12 @@ fn silent_coordinator_costs_one_timeout_and_no_ballot() {
 /// E is needed, and its log reserves ticks that it must abstain from. X and Y look healthy.
 #[test]
 fn resumed_replica_abstains_from_few_ticks_beyond_its_stop() {
-    for phase_index in 0..8 {
-        let mut cluster = Cluster::start_scripted(create_site_config(50, &[X, Y]));
+    check_seeds(0..32, |index| {
+        let (phase_index, config) = (index / 2, create_site_config(50, &[X, Y]));
+        let mut cluster = match index % 2 {
+            0 => Cluster::start(config),
+            _ => Cluster::start_scripted(config),
+        };
         cluster.silence_faulty_replicas();
         cluster.run_for_ms(1_000 + 97 * phase_index);
         let outage = cluster.stop_replicas(&[E]);
@@ -169,9 +174,15 @@ fn resumed_replica_abstains_from_few_ticks_beyond_its_stop() {
             .count();
         println!("abstained_count={abstained_count}");
         assert!((1..=2 * TICKS_IN_FLIGHT as usize).contains(&abstained_count));
-        // An input in an abstained tick waits for that tick's exclusions, and then for one ordering.
-        cluster.finish_recovery_within(300);
-    }
+        let report = cluster.finish();
+        // E waits 500 ms for the answers of X and Y. The open ticks and one ordering then take 125 ms each.
+        assert!(report.max_recovery_us <= 825 * MILLISECOND, "{report:?}");
+        // This counts from the first answer of E, which precedes the open ticks if its own vote decides one.
+        assert!(
+            report.max_counted_wait_us <= 300 * MILLISECOND,
+            "{report:?}"
+        );
+    });
 }
 
 /// X and Y look healthy, so only the peers' clocks show E that they have waited for it.
@@ -208,4 +219,76 @@ fn crash_right_after_a_disk_stall_does_not_halt_the_quorum() {
             cluster.finish_recovery_within(1_000);
         }
     }
+}
+
+/// C loses the votes of one tick, which would be overdue there only after 400 ms, or 10 ticks behind.
+#[test]
+fn tick_that_peers_have_applied_is_repaired_before_its_timeout() {
+    let mut config = create_config();
+    (
+        config.settings.min_hop_bound_us,
+        config.settings.min_tick_interval_us,
+    ) = (100 * MILLISECOND, 32 * MILLISECOND);
+    let mut cluster = Cluster::start_scripted(config);
+    let tick = cluster.find_future_tick();
+    cluster.set_filter(&[C], move |_, to, message| {
+        drop_if(to == C && get_tick(message) == Some(tick) && has_vote(message))
+    });
+    cluster.wait_until(|cluster| cluster.get_status(A).tick >= tick);
+    cluster.run_for_ms(10);
+    cluster.clear_filter();
+    let duration_us = cluster.wait_until(|cluster| cluster.get_status(C).tick >= tick);
+    assert!(duration_us < 300 * MILLISECOND, "duration_us={duration_us}");
+    cluster.finish();
+}
+
+#[test]
+fn requests_in_the_sets_of_an_outage_are_listed_again_before_those_are_excluded() {
+    let mut cluster = Cluster::start_scripted(create_site_config(20, &[X, Y]));
+    cluster.clear_filter();
+    let outage = cluster.stop_replicas(&[E, X, Y]);
+    cluster.run_for_ms(1_500);
+    let sets = cluster.log.select_all(|from, to, message| match message {
+        Message::Set(set) if (from, to) == (A, B) => Some((set.tick, set.clone())),
+        _ => None,
+    });
+    let mut listing_counts = BTreeMap::new();
+    for set in BTreeMap::from_iter(sets).values() {
+        for input in set.inputs.unpack(usize::MAX).unwrap().iter() {
+            if input.header.kind == InputKind::Request {
+                *listing_counts.entry(input.header.to_bytes()).or_insert(0) += 1;
+            }
+        }
+    }
+    assert!(
+        listing_counts.values().any(|count| *count > 1),
+        "{listing_counts:?}"
+    );
+    cluster.simulation.end_fault(outage);
+    cluster.finish();
+}
+
+/// Once the last delayed heartbeat has arrived, the hop bound must not wait for 13 further ones.
+#[test]
+fn hop_bound_falls_soon_after_a_delay_of_the_links() {
+    let mut cluster = Cluster::start_scripted(create_site_config(20, &[X, Y]));
+    cluster.set_filter(&ALL, |_, _, _| Delivery::Delay(100 * MILLISECOND));
+    cluster.run_for_ms(3_000);
+    assert!(cluster.get_status(A).hop_bound_us > 150 * MILLISECOND);
+    cluster.clear_filter();
+    let duration_us = cluster.wait_until(|it| it.get_status(A).hop_bound_us < 50 * MILLISECOND);
+    assert!(duration_us < 400 * MILLISECOND, "duration_us={duration_us}");
+    cluster.finish();
+}
+
+/// The 32 ticks of a rejoin would take over 1 s, and a client needs the listings of C.
+#[test]
+fn restarted_replica_resumes_if_the_ticks_are_too_long_for_a_rejoin() {
+    let mut config = create_config();
+    config.settings.min_tick_interval_us = 32 * MILLISECOND;
+    let mut cluster = Cluster::start_scripted(config);
+    cluster.isolate_client();
+    cluster.restart_replicas(&[C]);
+    cluster.run_for_ms(2_000);
+    cluster.finish_within(1_000);
 }

@@ -1,6 +1,8 @@
 //! Names for the replicas, and a cluster whose peer messages a test can read.
 
 use std::cell::RefCell;
+use std::ops::Range;
+use std::panic::{RefUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::sync::Arc;
 use vumara_adversary::peer::PeerFault;
@@ -55,6 +57,13 @@ pub fn create_site_config(round_trip_ms: u64, faulty: &[ReplicaId]) -> Config {
         topology: Topology::with_delay(round_trip_ms * MILLISECOND / 2),
         ..Profile::FourSites.create_config(0, to_mask(faulty))
     }
+}
+
+/// Runs `check` for all of `seeds`, and names each one for which it panics.
+#[track_caller]
+pub fn check_seeds(seeds: Range<u64>, check: impl Fn(u64) + RefUnwindSafe) {
+    let failed_seeds = Vec::from_iter(seeds.filter(|seed| catch_unwind(|| check(*seed)).is_err()));
+    assert_eq!(failed_seeds, [0u64; 0]);
 }
 
 pub fn drop_if(is_dropped: bool) -> Delivery {
