@@ -1,12 +1,12 @@
 //! Borders: the track ends at which the track continues in another cluster's layout.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::builder::parse_label;
-use crate::{BoundaryId, Layout, LayoutBuilder, LayoutError};
+use crate::{BlockId, BoundaryId, Layout, LayoutBuilder, LayoutChange, LayoutError};
 
 /// A boundary that the layouts of two areas both name.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -39,6 +39,19 @@ impl Layout {
     /// All borders with their boundary numbers, in ascending order. Each adjoins exactly one block.
     pub fn borders(&self) -> impl ExactSizeIterator<Item = (u32, &Border)> {
         (self.borders.iter()).map(|(&number, border)| (number, border))
+    }
+
+    /// Returns the blocks that `change` keeps although it removes or alters a border of theirs. A train
+    /// with the earlier layout would still join them to the neighbour's track, which no area can check.
+    pub fn list_blocks_at_changed_borders(&self, change: &LayoutChange) -> BTreeSet<BlockId> {
+        let is_altered = |&(number, border): &(u32, &Border)| {
+            (change.borders.get(&number)).is_some_and(|it| it.as_ref() != Some(border))
+        };
+        (self.borders().filter(is_altered))
+            .flat_map(|(number, _)| [2 * number, 2 * number + 1])
+            .filter_map(|it| self.entered_block(BoundaryId(it)))
+            .filter(|block| !change.retired_blocks.contains(block))
+            .collect()
     }
 
     pub(crate) fn check_borders(&self) -> Result<(), LayoutError> {

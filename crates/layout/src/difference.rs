@@ -41,6 +41,10 @@ impl Layout {
         }
         self.add_unmatched_blocks(target, &mut matching, &mut change);
         self.compare_boundaries(target, &matching, &mut change);
+        let border_blocks = self.list_blocks_at_changed_borders(&change);
+        if !border_blocks.is_empty() {
+            return self.compute_change_retiring(target, &(retired_blocks | &border_blocks));
+        }
 
         let mut routes: BTreeSet<(String, Vec<SegmentId>)> = (target.routes.iter())
             .filter_map(|route| {

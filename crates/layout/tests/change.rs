@@ -216,6 +216,11 @@ fn details_and_borders_change_in_place_whatever_the_order_of_links() {
     }
     assert!(next.borders().eq(target.borders()) && next.borders().len() > 0);
     assert_eq!(next.compute_change(&target), LayoutChange::default());
+    let borders = LayoutChange {
+        borders: change.borders,
+        ..LayoutChange::default()
+    };
+    let plain = plain.apply_changes([&borders]).unwrap();
     // Only the block that loses its switch is retired, and a change cannot relabel it instead.
     let (mut removal, junction) = (
         next.compute_change(&plain),
@@ -226,7 +231,6 @@ fn details_and_borders_change_in_place_whatever_the_order_of_links() {
     assert_eq!(restored.compute_change(&plain), LayoutChange::default());
     removal = LayoutChange {
         relabeled_blocks: removal.relabeled_blocks,
-        borders: removal.borders,
         ..LayoutChange::default()
     };
     next.apply_checked_change(&removal).unwrap();

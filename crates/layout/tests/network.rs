@@ -344,6 +344,29 @@ fn network_segments_survive_changes_of_the_areas() {
 }
 
 #[test]
+fn change_retires_the_block_of_a_removed_or_altered_border_and_not_of_a_new_one() {
+    let blocks = [("B0", 0, 500), ("B1", 500, 1000)];
+    let [plain, first, renamed, moved] = [
+        &[][..],
+        &[(1000, "Rhine", 2)],
+        &[(1000, "Main", 2)],
+        &[(1000, "Rhine", 3)],
+    ]
+    .map(|borders| create_area(1, &blocks, borders).layout);
+    assert!(plain.compute_change(&first).retired_blocks.is_empty());
+    for target in [plain, renamed, moved] {
+        let change = first.compute_change(&target);
+        assert_eq!(change.retired_blocks, [BlockId(1)].into());
+        let next = first.apply_changes([&change]).unwrap();
+        assert!(
+            next.borders()
+                .map(|it| it.1)
+                .eq(target.borders().map(|it| it.1))
+        );
+    }
+}
+
+#[test]
 fn new_cluster_identifiers_keep_the_borders_paired() {
     let network = create_returning_line();
     let old_digest = network.area_layout(AreaId(0)).digest();

@@ -68,6 +68,11 @@ impl CurrentState {
             // Consoles of 0.4.0 can decode this refusal.
             return Ok(ClusterReply::Refused(ChangeRefusal::InvalidParameters));
         }
+        let border_blocks =
+            (self.configuration.layout).list_blocks_at_changed_borders(&change.layout);
+        if self.version != RulesVersion::V4 && !border_blocks.is_empty() {
+            return Ok(ClusterReply::Refused(ChangeRefusal::InvalidLayout));
+        }
         let stops = checks.list_stops(change);
         if let Err(refusal) = (self.check_removed_track(change))
             .and_then(|()| self.check_seen_restrictions(change, checks))

@@ -17,7 +17,7 @@ use vumara_change::{
 };
 use vumara_consensus::ExecutionEvent;
 use vumara_execution::{DeviceEndpoint, Implementation, StateMachine};
-use vumara_layout::{BlockDefinition, LayoutChange, Succession};
+use vumara_layout::{BlockDefinition, Border, LayoutChange, Succession};
 use vumara_protocol::BatchVersion::{self, V2, V3, V4, V5};
 use vumara_protocol::{
     Answer, AnswerCertificate, AnswerProof, Batch, DeviceClass, DeviceId, DeviceSecrets, Digest,
@@ -171,6 +171,7 @@ impl Fixture {
     /// Executes a batch without inputs that has `statements`.
     fn execute_statements(&mut self, statements: OwnerStatements) {
         let batch = Batch::clone(&self.replica.create_batch([])).with_statements(statements);
+        let batch = batch.into_version(self.replica.batch_version);
         self.replica.last_batch = batch.id();
         self.replica.submit_batch(batch.into(), false);
     }
@@ -468,6 +469,23 @@ fn a_bad_change_is_refused_with_its_cause_and_changes_nothing() {
         let state = fixture.get_state();
         assert!(state.change_log().is_empty());
         assert_eq!(state.export_snapshot().unwrap().restrictions, restrictions);
+    }
+}
+
+#[test]
+fn a_change_removes_a_border_only_with_its_block_except_under_the_rules_of_version_4() {
+    for version in [V4, V5] {
+        let mut fixture = Fixture::start_with_rules(Implementation::list_all()[0].clone(), version);
+        let (name, cluster_id) = ("east".into(), [1; 16]);
+        let [addition, removal] =
+            [Some(Border { name, cluster_id }), None].map(|it| LayoutChange {
+                borders: [(8, it)].into(),
+                ..LayoutChange::default()
+            });
+        fixture.apply_change(&fixture.prepare_change(addition, |_| {}));
+        let reply = fixture.confirm_change(&fixture.prepare_change(removal, |_| {}));
+        let is_refused = reply == ClusterReply::Refused(ChangeRefusal::InvalidLayout);
+        assert_eq!(is_refused, version == V5, "reply={reply:?}");
     }
 }
 
