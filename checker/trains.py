@@ -415,8 +415,9 @@ class TrainChecker:
 
         tickets, position = self.holdings.tickets, operation.earliest
         is_overtaken = end[0] == "Due" and obstacle[0] in ("Held", "Occupied")
+        # An entry that the request adds to a ticket is overtaken too.
         if is_overtaken and all(
-            each.train != self.train for each in tickets.find_tickets(end[1], position)
+            each.train != self.train for each in tickets.find_tickets(blocks[length], position)
         ):
             message = f"no train has overtaken it in block={end[1]}, for which it had not asked"
             self.add_violation("justification", operation, message)

@@ -42,6 +42,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [switch-controller](switch-controller.md): the controller's client, and the history checks of switches.
 - [wait-queue](wait-queue.md): the order in which waiting trains get track.
 - [diversity](diversity.md): why there are four implementations of the rules.
+- [leads-at-borders](leads-at-borders.md): the testers' leads about networks, and four tests that had failed.
 - [crossing](crossing.md): how a client takes track in several areas, and which rules for claims starved trains.
 - [known-blocks](known-blocks.md): what a train may assume about its position, its direction and the blocks under its rear.
 - [continental-network](continental-network.md): the traffic of 12 areas, and their runs on separate machines.

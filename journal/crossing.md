@@ -29,7 +29,37 @@ One area has a longest wait of 36 s in 960 such runs.
 Without chains, which is the case of single track, the second rule had a longest wait of 58 s in 960 runs against 33 s in one area, and 99.5% of the distance.
 
 The remaining waits are cycles through two areas, which last until a claim expires. An exact rule would return the last holder in a part, and exempt it from the claims in the other areas. It needs a field in
-`Claim` and in the ticket, and was not built.
+`Claim` and in the ticket. The next section has its prototype.
+
+## Claims in the order of the path
+
+The test had been loosened to 4 own blocks per train and 240 s. With 3 blocks, a path names a block that the train has just left, after a gap, and all 240 runs with faults stuck until the client gave that block back.
+With that fix, 17 of 600 runs had a wait of over 150 s. The 40 hardest railways then served as a benchmark, with 3 timings each.
+
+| Policy | Runs over 150 s, of 120 | Longest wait |
+|---|---|---|
+| The one above | 52 | 599 s |
+| A ticket names the holders in the other parts, which become its dependencies; needs a new request and state | 3 | 203 s |
+| The same, and parts after a passing train are paused | 3 | 513 s |
+| A claim ends before a part with a passing train, and a queued part is paused; without a change of the rules, and with a pause after 8 s without progress | 9 | 467 s |
+| That limit, and added entries count as overtaken | 4 | 599 s |
+| The same, with the pause after 8 s | 3 | 308 s |
+| No timer, but a stretch in one area is paused too while it is queued | 0 | 92 s |
+| That without the change of the rules | 7 | 408 s |
+| Chosen: the row before, and the claim ends at the border after the passing train's block | 0 of 240, on 48 railways | 90 s |
+
+- Naming the holders misses those that a holder waits for in a third area. An exact rule would pass sets of trains through every request and reply.
+- Shortening a claim alone made some railways worse. A train in one area queued behind the claim, stayed due, and claimed the passing train's exit.
+- Shortening a claim while its own part is obstructed would make a parked train count as passing, so the part is then claimed whole.
+- Shortening the claims of a stretch in one area too starved 18 of 360 runs without chains.
+
+Seeds 0 to 2,399 have a longest wait of 86 s, and 27 have one over 60 s: a cycle through a ticket in one area still lasts until its claim expires. So that is a measurement, and no bound.
+With outages and restarts the test now checks each wait, without the time in which an area is dead: at most 126 s in 240 runs. With that time, one area alone has 196 s.
+
+## Both planners
+
+Python's planner had the same specification and other states. It now has those of Rust, as `PartState` and `Deregistration`, and `python/tests/test_planner_model.py` requires equal requests on drawn sequences.
+That gives up their independence. It showed that Python gave up its tickets after a recovery, that Rust sent a needless request after a recall, and [one worse difference](bugs/bug-recovery-stops-train-that-has-left.md).
 
 ## What the test found
 
@@ -64,4 +94,4 @@ in `unaffected_requests`.
 
 In seed 4,200,000,110, a stopped train reverses, and the client keeps its last block beyond the border for the stop. No request omits that block, so it stays *reached*. The application then names
 it again, after a gap. The client gives no reached block back, and the area refuses every request with `HeldBlockAfterGap`. Seed 4,200,000,156 ends in the same refusal.
-The client now keeps the block at the border, which leaves no gap. Not tried: a segment stops being reached when the application's path omits it, in `mark_stale_segments` after its check of the first segment, and likewise in Python.
+The client now keeps the block at the border, which leaves no gap in that area, and a segment [stops being reached](bugs/bug-kept-block-stays-beyond-gap.md) when the application's path omits it.

@@ -11,7 +11,7 @@ the train, in the direction of the newest request. Only a block behind the front
 | The rear is in a dead area, and the train restarts | Skip the block; permit nothing; store its state | Store it. Permitting nothing would let a dead area stop a train that only has to leave it. Without the file, nothing is permitted. |
 | When to store | At each change of the state; after a certified reply | After a reply. A fenced process still changes its state by requests, and would overwrite its successor's stop. |
 | A write fails | Keep the old file; delete it first | Delete it first. An old file could hide a stop, and a missing one only delays the train. |
-| The limit after a reversal | The layout's line speed; both limits in the reply; wait for the answer | Wait. A train's layout may be older than a line speed, and a second limit changes the reply in all four implementations. The cost is that a train cannot reverse out of a dead area. |
+| The limit after a reversal | The layout's line speed; both limits in the reply; wait for the answer | Wait. A train's layout may be older than a line speed, and a second limit changes the reply in all four implementations. Behind the front, a [current layout](bugs/bug-no-reversal-out-of-dead-area.md) now suffices. |
 | The position in Rust | A list; the predicate | A list for `Client`, which has no layout. The other clients keep the predicate, so that programs compile, and ask it about the adjoining segments too. |
 | An unconfirmed block under the rear | Stopped once its earlier permission lapses; stopped only by a reply after that | By a reply. The first would strand a train whose area dies just after a tunnel, although silence tells it no more than the reply did. |
 

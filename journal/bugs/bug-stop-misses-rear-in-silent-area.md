@@ -8,4 +8,6 @@
 - **Tried:** [Every block under the train needs an unlapsed permission](../../experiments/rear-needs-live-permission.patch), as in one cluster. That closes the gap, and deletes the stored blocks and about 300 lines.
   Both clients matched the permission model with it, and 150 seeds of networks passed with a stop check that includes the rear. But a train that is still across the border of a dead area after 20 s then brakes,
   and blocks the neighbour's track until that area returns. It was reverted, because it trades one promise for another. A longer lifetime for the rear would only move the bound.
+- **Considered, with that promise kept:** The console could send that `stop-train` itself. It cannot tell this train from one that is connected, so it would also stop trains that may still approach the block, and it
+  covers no switch. Having the train's front area ask the other needs messages between areas. Neither was built.
 - **Test:** `stop_under_the_rear_ends_the_permission_after_the_link_is_lost`, an expected failure.

@@ -25,7 +25,8 @@ def build_programs() -> dict[str, str]:
     """Build the workspace's binaries and scripted devices, and return their paths by name."""
     # This selection has the features of the Rust tests' build. Another one would replace the
     # binaries while concurrent tests start them.
-    examples = ("scripted_device", "scripted_train", "piped_train", "piped_network_train")
+    scripted = ("scripted_device", "scripted_train", "scripted_planner")
+    examples = (*scripted, "piped_train", "piped_network_train")
     selection = ["--workspace", "--bins", *(f"--example={name}" for name in examples)]
     command = ["cargo", "build", *selection, "--message-format=json"]
     output = subprocess.run(command, cwd=REPOSITORY, check=True, stdout=subprocess.PIPE).stdout

@@ -262,16 +262,18 @@ class PermissionModel:
         expected = []
         for segment in self.path[self.path.index(occupied[0]) :]:
             block = self.blocks.get(segment // 2)
-            is_usable = block and block.state.segment == segment and not block.state.is_stopped
+            is_usable = block and not block.state.is_stopped
             if segment in occupied[:-1] and len(self.areas) > 1:
+                # The line has no line speeds, so the limits of the other direction apply.
                 is_usable = is_usable and not block.is_unproven
             else:
+                is_usable = is_usable and block.state.segment == segment
                 is_usable = is_usable and self.now_ms < block.valid_until_ms
             if segment in occupied and not is_usable:
                 return []
             if segment not in occupied and not (is_usable and block.is_enterable):
                 break
-            expected.append(block.state)
+            expected.append(replace(block.state, segment=segment))
         return expected
 
     def check_permission(self):

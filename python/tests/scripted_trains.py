@@ -49,7 +49,7 @@ class PythonTrain:
         kind = Train if len(self.topologies) == 1 else AreaTrain
         self.trains = [kind(create_context(self.clock), derive_keys(4)) for _ in self.topologies]
         if kind is AreaTrain:
-            self.planner = Planner(dict(enumerate(self.trains)))
+            self.planner = Planner(dict(enumerate(self.trains)), self.topologies)
             for area, blocks in enumerate(self.stored_blocks):
                 self.planner.restore_blocks(area, blocks)
                 if self.stored_stops[area]:

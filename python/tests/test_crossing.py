@@ -4,6 +4,7 @@ import dataclasses
 
 import pytest
 from mock_replicas import ManualClock, certify_input, create_context, derive_keys
+from scripted_trains import build_topology
 
 from vumara.area_train import AreaTrain
 from vumara.borsh import decode_value, encode_value
@@ -128,7 +129,7 @@ def test_parts_are_permitted_only_together(script):
     assert script.list_permitted() == PATH[:1]
     script.accept_request(1)
     assert script.list_permitted() == PATH[:4]
-    assert script.get_requests() == [None, Enter((0, 2, 4), 4)]
+    assert script.get_requests() == [None, Enter((0, 2, 4), 6)]
 
 
 @pytest.mark.parametrize(
@@ -139,8 +140,8 @@ def test_parts_are_permitted_only_together(script):
         ((Ready(), DUE), (Claim, Claim)),
         ((DUE, DUE), (Claim, Wait)),
         ((Due(1, AwaitingClear()), Ready()), (Claim, Claim)),
-        ((QUEUED, Ready()), (Claim, Wait)),
-        ((Ready(), QUEUED), (Claim, Claim)),
+        ((QUEUED, Ready()), (Wait, Wait)),
+        ((Ready(), QUEUED), (Claim, Wait)),
         ((OBSTRUCTED, OBSTRUCTED), (Wait, Wait)),
     ],
 )
@@ -282,7 +283,8 @@ def test_request_survives_replace_keys_without_restoring_a_released_block(script
     train = script.trains[0]
     train.replace_keys(dataclasses.replace(train.keys))
     script.open_session(0, (0, 2))
-    assert (script.get_requests()[0], train.held_links) == (Enter((2,), 0), {1})
+    assert script.get_requests()[0] == Enter((2,), 0)
+    assert script.planner.areas[0].held_blocks.keys() == {1}
 
 
 def test_empty_path_releases_the_block_that_a_stop_would_keep(script):
@@ -402,6 +404,48 @@ def test_process_that_one_area_has_fenced_opens_no_session_in_another():
     script = Script(((0,), None))
     probe, mismatch = script.trains[0]._start_probe(), SessionOutcome.SESSION_MISMATCH
     certify_input(script.trains[0], sent=probe, outcome=mismatch, session=2)
-    script.planner.request_path(PATH[:1], [0])
+    script.planner.spread_fence()
     certify_input(script.trains[1], outcome=mismatch, session=1)
     assert script.trains[1].pending.input.session == PROBE_SESSION
+
+
+@pytest.mark.xfail(strict=True, reason="only a probe every few seconds shows the takeover")
+def test_process_that_has_not_noticed_a_takeover_confirms_its_session_before_a_late_open():
+    script = Script(((0,), None))
+    script.clock.now_ms += 12_000
+    certify_input(script.trains[1], outcome=SessionOutcome.SESSION_MISMATCH, session=1)
+    assert script.trains[1].pending.input.session == PROBE_SESSION
+
+
+def test_attempt_outlasts_a_request_of_the_application_if_its_areas_answer_slowly(script):
+    script.planner.request_path(PATH, [3, 4])
+    script.clock.now_ms += 1_400
+    script.accept_request(1, Ready())
+    script.clock.now_ms += 1_400
+    script.accept_request(0, Ready())
+    script.clock.now_ms += 1_100
+    script.planner.request_path(PATH, [3, 4])
+    assert script.get_requests() == ATTEMPT
+    script.clock.now_ms += 7_000
+    script.planner.request_path(PATH, [3, 4])
+    assert script.get_requests() == [Release((0,), (2,)), Release((), (0, 2))]
+
+
+@pytest.mark.parametrize(
+    ("line_speeds_kmh", "digest", "expected"),
+    [({}, None, [None, None]), ({1: 40, 0: 20}, None, [40, None]), ({}, bytes(32), [])],
+)
+def test_train_reverses_out_of_a_dead_area_with_the_line_speed_of_a_current_layout(
+    script, line_speeds_kmh, digest, expected
+):
+    script.obtain_path()
+    topology = dataclasses.replace(build_topology((100,) * 3), line_speeds_kmh=line_speeds_kmh)
+    script.planner.areas[1].topology = dataclasses.replace(
+        topology, digest=digest or topology.digest
+    )
+    path = [(1, 1), (0, 3)]
+    script.planner.request_path(path, [1])
+    script.accept_request(0)
+    blocks = script.planner.get_permitted_path(path, script.clock())
+    assert [each.block.speed_limit_kmh for each in blocks] == expected
+    assert script.list_permitted(path[:1]) == []

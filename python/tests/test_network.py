@@ -177,6 +177,7 @@ def test_train_waits_before_a_dead_area_and_leaves_another_one(railway):
     train = railway.start_process(0)
     railway.request_path(0, EASTBOUND[2:])
     railway.wait_for_permission(0, EASTBOUND[2:])
+    train.wait_for_answers(TIMEOUT_S)
     railway.positions[0] = EASTBOUND[3:4]
     railway.request_path(0, EASTBOUND[3:])
     train.wait_for_answers(TIMEOUT_S)

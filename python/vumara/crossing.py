@@ -5,37 +5,33 @@ This module performs no I/O.
 
 import functools
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from dataclasses import dataclass, field, replace
-from itertools import pairwise, takewhile
+from dataclasses import dataclass, replace
+from itertools import dropwhile, pairwise, takewhile
 
-from .area_train import SILENCE_MS, AreaTrain
+from .area_state import SILENCE_MS, AreaState, Deregistration, PartState
+from .area_train import AreaTrain
+from .layout import Topology
 from .movement import (
-    Accepted,
-    AuthorityEnd,
-    AwaitingClear,
-    BorderRequest,
     Claim,
     Deregister,
+    Described,
     Detection,
-    Due,
     Enter,
     HeldBlock,
     Move,
-    Queued,
-    Ready,
     Register,
-    Release,
     Request,
+    TrainReply,
     Wait,
 )
 from .network import NetworkSegment
 from .permission import BlockPermission, list_permitted_blocks
 
-MAX_RELEASE_LENGTH = 125
-"""The most segments that fit into the two lists of a `Release`."""
-
 Parts = dict[int, list[int]]
 """By area, in the order in which the stretch enters them, the indexes of its missing segments."""
+
+_READY_STATES = (PartState.READY, PartState.CLAIMED)
+_OBSTRUCTED_STATES = (PartState.OBSTRUCTED, PartState.HELD)
 
 
 @dataclass(frozen=True)
@@ -46,213 +42,147 @@ class NetworkBlock:
     block: HeldBlock
 
 
-@dataclass
-class _Area:
-    train: AreaTrain
-    provisional_links: set[int] = field(default_factory=set)
-    established_links: set[int] = field(default_factory=set)
-    """Held without a gap before them, and not omitted since: the train may be in them."""
-    unused_segments: tuple[int, ...] = ()
-    """Those of this process's last attempt, unless they have been usable or were released."""
-    border_link: int | None = None
-    """The last one at a border that the application has named."""
-    is_deregistering: bool = False
-    """It has yet to accept a deregistration, which precedes every other request."""
-    is_deregistration_restored: bool = False
-    """That is an earlier process's, and ends if the train holds a block: it may be running."""
-    deferred_registration: Register | None = None
-    is_returning: bool = False
-    """It gets no part until it has answered without `provisional_links`, and released the rest."""
-    is_request_due: bool = False
-    """It gets its next request even if that changes nothing."""
-    has_restored_stop: bool = False
-    """A stop applied to an earlier process, or before a release, and it has not answered since."""
-    is_request_lost: bool = False
-    """A recovery may have lost its last request, and it has not answered since."""
-    is_claim_current: bool = False
-    """Its last request is a `Claim` or `Wait` for the present stretch, since the last attempt."""
-    claimed_links: set[int] = field(default_factory=set)
-    """The part in its last request, if that is a `Claim` or `Wait`."""
-    claim_end: AuthorityEnd | None = None
-    """The state of its part. `None` counts as obstructed."""
-    is_end_of_claim: bool = False
-    """`claim_end` answers a `Claim`, not a `Wait`."""
-
-    @property
-    def kept_links(self) -> set[int]:
-        """Those that are held, and not provisional."""
-        return self.train.held_links - self.provisional_links
-
-    @property
-    def is_stopping(self) -> bool:
-        """Whether a stop of this area applies."""
-        permission = self.train.permission
-        if self.has_restored_stop:
-            return True
-        return permission.is_removed or (permission.is_stopped and bool(self.kept_links))
-
-    @property
-    def forbids_extension(self) -> bool:
-        """Whether it shows a stop or a recall."""
-        reply = self.train.reply
-        if reply is None:
-            return self.has_restored_stop
-        is_recalling = reply.recalled_block is not None and bool(self.train.held_links)
-        return self.is_stopping or is_recalling
-
-    @property
-    def takes_requests(self) -> bool:
-        """Whether it may get a request for the application's move."""
-        return self.train.reply is not None and not self.is_deregistering
-
-    @property
-    def has_stopped_block(self) -> bool:
-        """Whether a block is stopped and not provisional. The other areas know nothing of it."""
-        blocks = self.train.permission.known_blocks
-        return any(blocks[link].is_stopped for link in self.kept_links & blocks.keys())
-
-    def get_detection(self, segment: int) -> Detection:
-        """Return the detection of a held segment."""
-        assert self.train.reply is not None
-        blocks = self.train.reply.authority
-        return next(block.detection for block in blocks if block.segment // 2 == segment // 2)
-
-    def update_unused_segments(self) -> None:
-        """Remove those that the train can use from `unused_segments`."""
-        segments = self.unused_segments
-        self.unused_segments = tuple(it for it in segments if it // 2 not in self.kept_links)
-
-    def list_stopped_segments(self) -> tuple[int, ...]:
-        """Return what the train keeps, so that a stop of this area outlasts a restart.
-
-        That includes a block at a border, or a console would take the train to be in this area.
-        """
-        blocks = self.train.reply.authority if self.train.reply and self.is_stopping else ()
-        links = self.kept_links & {self.border_link} or self.kept_links
-        return tuple(block.segment for block in blocks if block.segment // 2 in links)
-
-    def start_return(self, links: Collection[int] = ()) -> None:
-        """Release what the application has given up, the provisional links, and `links`."""
-        self.provisional_links.update(links)
-        self.is_request_due |= bool(links) or not self.is_returning
-        self.is_returning = True
-
-
 class Planner:
     """Chooses each area's request, and tells on which blocks the train may move."""
 
-    def __init__(self, trains: Mapping[int, AreaTrain]) -> None:
-        self._areas = {index: _Area(train) for index, train in trains.items()}
-        for area in self._areas.values():
-            area.train.handle_reply = functools.partial(self._handle_reply, area)
-            area.train.handle_recovery = functools.partial(self._handle_recovery, area)
+    def __init__(
+        self, trains: Mapping[int, AreaTrain], topologies: Sequence[Topology] | None = None
+    ) -> None:
+        """`trains` has the areas for which the train has keys, and `topologies` all of them."""
+        self.areas = {
+            index: AreaState(train, topologies[index] if topologies else None)
+            for index, train in trains.items()
+        }
+        for index, train in trains.items():
+            train.handle_reply = functools.partial(self._handle_reply, index)
+            train.handle_superseded_reply = self.areas[index].record_stops
+            train.handle_recovery = functools.partial(self._handle_recovery, index)
         self.path: tuple[NetworkSegment, ...] = ()
+        # `None` for a registration, and before the first request.
+        self._marks: frozenset[int] | None = None
         # An area for which the train has no keys was stopping an earlier process.
         self._has_unliftable_stop = False
-        self._marks: frozenset[int] = frozenset()
-        self._is_moving = False
-        self._stretch: tuple[NetworkSegment, ...] = ()
-        # By area, the links of the parts that the running attempt asks for.
-        self._attempt: dict[int, set[int]] = {}
+        self._first_reply_ms: int | None = None
+        # By area, the segments of the part to which its state refers.
+        self._part_segments: dict[int, tuple[int, ...]] = {}
+        self._is_attempt_open = False
+
+    @property
+    def is_moving(self) -> bool:
+        """Whether the application's newest request is a move."""
+        return self._marks is not None
+
+    def list_stretch_areas(self) -> list[int]:
+        """Return the areas from which the train needs track to reach its next mark."""
+        return list(self._part_segments)
 
     def restore_stop(self, area: int) -> None:
         """Make a stop of `area`, which applied to an earlier process, apply until it answers."""
-        if area in self._areas:
-            self._areas[area].has_restored_stop = True
+        if area in self.areas:
+            self.areas[area].has_restored_stop = True
         else:
             self._has_unliftable_stop = True
 
     def restore_deregistration(self, index: int) -> None:
         """Send an area the deregistration that an earlier process could not deliver."""
-        area = self._areas[index]
-        area.is_deregistering = area.is_deregistration_restored = True
+        self.areas[index].deregistration = Deregistration.RESTORED
 
     def is_deregistering(self, area: int) -> bool:
-        """Return whether `area` has yet to accept a deregistration, which must be stored."""
-        return self._areas[area].is_deregistering
+        """Return whether `area` lacks a deregistration that another has, which must be stored."""
+        return self.areas[area].deregistration not in (None, Deregistration.REQUESTED)
 
     def restore_blocks(self, area: int, blocks: Iterable[HeldBlock]) -> None:
         """Adopt what an earlier process last knew of its blocks in `area`, until that answers."""
         known_blocks = {block.segment // 2: block for block in blocks}
-        self._areas[area].train.permission.known_blocks = known_blocks
+        self.areas[area].train.permission.known_blocks = known_blocks
 
     def list_blocks_to_store(self, area: int) -> tuple[HeldBlock, ...]:
         """Return what a later process must restore, which is nothing for a path within `area`."""
         if {each for each, _ in self.path} == {area}:
             return ()
-        blocks = self._areas[area].train.permission.known_blocks.values()
+        blocks = self.areas[area].train.permission.known_blocks.values()
         return tuple(replace(block, detection=Detection.UNKNOWN) for block in blocks)
 
     def find_stop_to_store(self, index: int) -> bool | None:
         """Return whether a later process must restore a stop, or `None` if no end is certified."""
-        area = self._areas[index]
-        is_certified = area.train.reply is not None and not area.train.is_unanswered
-        return area.is_stopping if area.is_stopping or is_certified else None
+        area = self.areas[index]
+        return area.is_stopping if area.is_stopping or not area.is_unanswered else None
 
     def register_path(self, path: Sequence[NetworkSegment]) -> None:
         """Register in each area that `path` names."""
-        self._replace_path(path, (), is_moving=False)
-        for index, area in self._areas.items():
-            area.is_request_due |= area.is_deregistering
-            if segments := tuple(self.path[i][1] for i in self._list_indexes(index)):
+        self._replace_path(path, None)
+        self._end_attempt()
+        for index, area in self.areas.items():
+            if segments := tuple(segment for each, segment in path if each == index):
                 area.train.start_lease()
-                area.deferred_registration, area.unused_segments = Register(segments), ()
-        self._send_journey_requests()
+                area.deferred_registration = Register(segments)
+                area.provisional_links, area.unused_segments = set(), ()
+        self._send_requests(is_renewal=True)
 
     def request_path(self, path: Sequence[NetworkSegment], marks: Collection[int]) -> None:
         """Plan for the application's next move. An empty path deregisters in every area."""
-        is_new_deregistration = not path and (bool(self.path) or not self._is_moving)
-        self._replace_path(path, marks, is_moving=True)
-        for area in self._areas.values():
+        is_new_deregistration = not path and (bool(self.path) or self._marks is None)
+        self._replace_path(path, frozenset(marks))
+        for index, area in self.areas.items():
             area.train.start_lease()
-            area.is_request_due = True
-            if is_new_deregistration:
-                area.is_deregistering, area.is_deregistration_restored = True, False
-        self._send_journey_requests()
-        self._send_requests()
+            area.is_current = False
+            if is_new_deregistration and self.is_deregistering(index):
+                area.deregistration = Deregistration.CONFIRMED
+            elif is_new_deregistration:
+                area.deregistration = Deregistration.REQUESTED
+            if index in self._part_segments and area.is_silent():
+                area.part_state, self._is_attempt_open = PartState.OBSTRUCTED, False
+        self._send_requests(is_renewal=True)
 
-    def _replace_path(
-        self, path: Sequence[NetworkSegment], marks: Collection[int], is_moving: bool
-    ) -> None:
-        self.path, self._marks, self._is_moving = tuple(path), frozenset(marks), is_moving
-        is_fenced = any(area.train.is_fenced for area in self._areas.values())
-        for area in self._areas.values():
-            # A late first open would fence the process that has taken over elsewhere.
-            if is_fenced and area.train.reply is None and not area.train.is_fenced:
-                area.train.fence_session()
+    def spread_fence(self) -> None:
+        """End the first opens if an area has fenced the train. They would fence a later process."""
+        trains = [area.train for area in self.areas.values()]
+        if any(train.is_fenced for train in trains):
+            for train in trains:
+                if train.reply is None and not train.is_fenced:
+                    train.fence_session()
+
+    def _replace_path(self, path: Sequence[NetworkSegment], marks: frozenset[int] | None) -> None:
+        self._drop_abandoned_segments(path)
+        self.path, self._marks = tuple(path), marks
+        self.spread_fence()
+        for area in self.areas.values():
             area.deferred_registration = None
         borders = [pair for pair in pairwise(path) if pair[0][0] != pair[1][0]]
         for index, segment in reversed([each for pair in borders for each in pair]):
-            self._areas[index].border_link = segment // 2
+            self.areas[index].border_link = segment // 2
 
-    def _send_journey_requests(self) -> None:
-        """Send each pending deregistration that is due, and the deferred registration after it."""
-        for area in self._areas.values():
-            is_due = area.is_request_due or area.train.request != Deregister()
-            request = Deregister() if area.is_deregistering else area.deferred_registration
-            if not area.is_deregistering:
-                area.deferred_registration = None
-            elif area.train.reply is None or not is_due:
-                continue
-            if request is not None:
-                area.is_request_due = True
-                self._send_request(area, request)
+    def _drop_abandoned_segments(self, path: Sequence[NetworkSegment]) -> None:
+        """Forget the segments in which the train cannot be braking.
+
+        They are those that `path` omits, even if the train keeps them for a stop, and those that it
+        has passed and that `path` names again after a gap, as on a ring.
+        """
+        if not any(map(self._is_usable, path)):
+            return
+        passed = self.path[: self.path.index(path[0])] if path[0] in self.path else ()
+        for index, segment in list(filter(self._is_usable, dropwhile(self._is_usable, path))):
+            if (index, segment) in passed and not self.areas[index].is_stopping:
+                self.areas[index].provisional_links.add(segment // 2)
+        for index, area in self.areas.items():
+            area.reached_links &= {segment // 2 for each, segment in path if each == index}
 
     def get_permitted_path(
         self, occupied_segments: Collection[NetworkSegment], now_ms: int
     ) -> tuple[NetworkBlock, ...]:
         """Return the permitted blocks, rear first, of a train on `occupied_segments`."""
-        is_stopped = any(area.is_stopping for area in self._areas.values())
+        is_stopped = any(area.is_stopping for area in self.areas.values())
         if is_stopped or self._has_unliftable_stop or self.is_starting(now_ms):
             return ()
         path, links = self.path, [(area, segment // 2) for area, segment in self.path]
 
         def judge_index(index: int, front: int) -> BlockPermission | None:
-            (area_index, segment), area = path[index], self._areas[path[index][0]]
+            (area_index, segment), area = path[index], self.areas[path[index][0]]
             if segment // 2 in area.provisional_links:
                 return None
             links_ahead = [link for each, link in links[front + 1 : index] if each == area_index]
-            return area.train.permission.judge_segment(segment, links_ahead, now_ms)
+            block = area.train.permission.judge_segment(segment, links_ahead, now_ms)
+            return block or area.judge_reversed_segment(segment)
 
         occupied_links = {(area, segment // 2) for area, segment in occupied_segments}
         blocks = list_permitted_blocks(links, occupied_links, judge_index)
@@ -260,257 +190,234 @@ class Planner:
         if last + 1 < len(path) and path[last + 1][0] != path[last][0]:
             # The train stops before a dead area where it blocks no other.
             front = min(blocks) + len(occupied_links) - 1
-            last = max((mark for mark in self._marks if front <= mark <= last), default=last)
+            last = max((it for it in self._marks or () if front <= it <= last), default=last)
         return tuple(NetworkBlock(path[i][0], block) for i, block in blocks.items() if i <= last)
 
     def is_starting(self, now_ms: int) -> bool:
         """Return whether a slower area may still show a stop in the reply to its first open."""
-        times_ms = [area.train.first_reply_ms for area in self._areas.values()]
-        first_ms = min((each for each in times_ms if each is not None), default=now_ms)
-        return None in times_ms and now_ms < first_ms + SILENCE_MS
+        first_ms = now_ms if self._first_reply_ms is None else self._first_reply_ms
+        is_answered = all(area.has_answered for area in self.areas.values())
+        return not is_answered and now_ms < first_ms + SILENCE_MS
 
-    def _handle_recovery(self, area: _Area) -> None:
-        area.is_request_lost = area.train.request is not None
-        area.is_deregistering |= area.train.request == Deregister()
-        if any(self._areas[index] is area for index, _ in self._stretch):
-            self._fail_attempt()
+    def _handle_recovery(self, index: int) -> None:
+        if index in self._part_segments:
+            self._end_attempt()
+        self.areas[index].record_recovery()
 
-    def _handle_reply(self, area: _Area, is_request: bool) -> None:
-        train = area.train
-        area.is_request_due |= area.is_request_lost
-        area.is_request_lost = area.has_restored_stop = False
-        area.is_deregistering &= not (area.is_deregistration_restored and train.held_links)
-        area.is_deregistration_restored = False
-        if is_request and train.reply:
-            outcome = train.reply.outcome
-            if isinstance(outcome, Accepted) and isinstance(train.request, Release):
-                area.unused_segments = ()
-            area.is_deregistering &= not (
-                isinstance(outcome, Accepted) and train.request == Deregister()
-            )
-            if area.is_claim_current:
-                area.claim_end = outcome.end if isinstance(outcome, Accepted) else None
-                area.is_end_of_claim = isinstance(train.request, Claim)
-            # The repetition of a failed attempt's request may have obtained its part.
-            obtained_links = area.claimed_links & train.held_links
-            if obtained_links or train.is_release_refused:
-                area.start_return(obtained_links)
-            elif area.is_returning and not area.provisional_links & train.held_links:
-                area.is_returning, area.provisional_links = False, set()
-        area.update_unused_segments()
-        self._send_journey_requests()
-        if self._is_moving:
-            self._send_requests()
+    def _handle_reply(self, index: int, reply: TrainReply) -> None:
+        area, parts = self.areas[index], self._part_segments
+        is_new = area.deregistration is Deregistration.REQUESTED
+        if is_new and area.train.request == Deregister() and reply.outcome != Described():
+            for state in self.areas.values():
+                state.deregistration = state.deregistration and Deregistration.CONFIRMED
+        known_links = area.held_blocks.keys()
+        area.record_reply(reply)
+        if area.is_request_lost and self.is_moving:
+            # The recovery's stop must not apply through a block whose release it has lost.
+            links = known_links | {segment // 2 for each, segment in self.path if each == index}
+            area.held_blocks = {link: it for link, it in area.held_blocks.items() if link in links}
+        if self._first_reply_ms is None:
+            self._first_reply_ms = area.train.read_clock_ms()
+        request = area.train.request
+        if index in parts and len(parts) > 1 and isinstance(request, Claim | Wait):
+            is_covered = request.path[request.marks.bit_length() - 1] == parts[index][-1]
+            if area.part_state in _READY_STATES and not is_covered:
+                area.part_state = PartState.NEARLY_READY
+            # An earlier `Enter`, or a repetition of it, may have obtained this part alone.
+            area.provisional_links |= {it // 2 for it in parts[index] if area.is_usable(it)}
+        if not isinstance(reply.outcome, Described):
+            self._is_attempt_open &= area.provisional_links <= area.held_blocks.keys()
+            if area.provisional_links.isdisjoint(area.held_blocks):
+                area.provisional_links.clear()
+        states = [self.areas[each] for each in parts]
+        if self._is_attempt_open and all(
+            it.provisional_links <= it.held_blocks.keys() for it in states
+        ):
+            for state in states:
+                state.provisional_links.clear()
+        for state in self.areas.values():
+            state.update_unused_segments()
+        self._send_requests(is_renewal=False)
 
-    def _send_requests(self) -> None:
-        self._settle_attempt()
-        if self._is_path_detached():
-            if all(self._areas[area].takes_requests for area, _ in self.path):
-                # The refusal shows the application its error, and nothing is released.
-                first = self.path[0][0]
-                segments = tuple(segment for area, segment in self.path if area == first)
-                self._send_request(self._areas[first], Move(segments, 0))
+    def _end_attempt(self) -> None:
+        """Forget the parts. Blocks that are still provisional are then given back."""
+        self._is_attempt_open, self._part_segments = False, {}
+        for area in self.areas.values():
+            area.part_state = PartState.OBSTRUCTED
+
+    def _send_requests(self, is_renewal: bool) -> None:
+        for area in self.areas.values():
+            area.send_journey_request(is_renewal)
+        if self._marks is None:
             return
-        self._return_stray_links()
-        parts = self._find_parts()
-        stretch = tuple(self.path[i] for i in sorted(i for part in parts.values() for i in part))
-        if stretch != self._stretch:
-            self._stretch = stretch
-            self._fail_attempt()
-        if len(parts) > 1 and not self._attempt and self._is_attempt_due(parts):
-            self._start_attempt(parts)
-        for index, area in self._areas.items():
-            if area.takes_requests:
-                self._send_request(area, self._choose_request(index, parts))
+        self._mark_stale_segments(self._marks)
+        if self.path and not any(map(self._is_usable, self.path)):
+            self._end_attempt()
+            self._send_refused_move(is_renewal)
+            return
+        parts = self._find_parts(self._marks)
+        if is_new_stretch := self._is_new_stretch(parts):
+            self._end_attempt()
+            self._part_segments = self._select_segments(parts)
+        self._begin_attempt()
+        path_areas = {index for index, _ in self.path}
+        for index, area in self.areas.items():
+            if not area.takes_requests or (area.is_idle and index not in path_areas):
+                continue
+            request, last = self._build_request(index, parts, is_renewal), area.train.request
+            if area.is_idle:
+                is_due = bool(request.path)
+            elif area.is_request_lost or last is None:
+                is_due = True
+            elif is_renewal:
+                is_due = not area.is_awaiting(request)
+            else:
+                is_changed = request != last or (is_new_stretch and isinstance(last, Wait))
+                is_due = is_changed and not area.is_settled_at(request.path)
+            if is_due:
+                area.send_request(request)
 
-    def _is_path_detached(self) -> bool:
-        """Return whether the path is not empty, and no area has shown a segment of it as held."""
-        return bool(self.path) and not any(
-            segment // 2 in self._areas[area].train.held_links for area, segment in self.path
-        )
+    def _send_refused_move(self, is_renewal: bool) -> None:
+        """Obtain a refusal of a path without a held segment. An `Enter` would release blocks."""
+        if all(self.areas[area].takes_requests for area, _ in self.path):
+            first = self.path[0][0]
+            request = Move(tuple(segment for area, segment in self.path if area == first), 0)
+            if is_renewal or request != self.areas[first].train.request:
+                self.areas[first].send_request(request)
 
-    def _send_request(self, area: _Area, request: Request) -> None:
-        train, is_claim = area.train, isinstance(request, Claim | Wait)
-        if area.is_request_due or train.request is None:
-            is_needed = bool(request.path) or train.is_involved or area.is_deregistering
-        else:
-            is_changed = _normalize(request, area) != _normalize(train.request, area)
-            is_needed = is_changed or (is_claim and not area.is_claim_current)
-        area.is_request_due = False
-        if is_needed:
-            area.has_restored_stop = area.is_stopping
-            train.send_request(request)
-            area.is_claim_current = is_claim
-            links = {segment // 2 for segment in request.path}
-            area.claimed_links = links - train.held_links if is_claim else set()
-            area.established_links &= train.held_links
+    def _is_usable(self, segment: NetworkSegment) -> bool:
+        return self.areas[segment[0]].is_usable(segment[1])
 
-    def _list_indexes(self, area: int) -> list[int]:
-        return [index for index, (each, _) in enumerate(self.path) if each == area]
+    def _select_segments(self, parts: Parts) -> dict[int, tuple[int, ...]]:
+        return {area: tuple(self.path[i][1] for i in part) for area, part in parts.items()}
 
-    def _is_kept(self, index: int) -> bool:
-        area, link = self._areas[self.path[index][0]], self.path[index][1] // 2
-        return link in area.train.held_links and link not in area.provisional_links
+    def _is_new_stretch(self, parts: Parts) -> bool:
+        return list(self._select_segments(parts).items()) != list(self._part_segments.items())
 
-    def _list_missing(self) -> list[int]:
+    def _is_paused(self, part_areas: Collection[int]) -> bool:
+        """Return whether a block is stopped, of which one of `part_areas` knows nothing.
+
+        The train then takes no part, and only keeps its tickets.
+        """
+        areas = self.areas.items()
+        return any(area.has_stopped_block and set(part_areas) - {index} for index, area in areas)
+
+    def _find_parts(self, marks: Collection[int]) -> Parts:
         """An area that has not answered is taken to hold what precedes a held segment."""
-        indexes = range(len(self.path))
-        last_kept = max(filter(self._is_kept, indexes), default=-1)
-        return [
+        path = self.path
+        last_usable = max((i for i, it in enumerate(path) if self._is_usable(it)), default=0)
+        missing = [
             index
-            for index in indexes
-            if not self._is_kept(index)
-            and (index > last_kept or self._areas[self.path[index][0]].train.reply is not None)
+            for index, it in enumerate(path)
+            if not self._is_usable(it) and (index >= last_usable or self.areas[it[0]].has_answered)
         ]
-
-    def _find_parts(self) -> Parts:
-        missing = self._list_missing()
-        end = min((mark for mark in self._marks if missing and mark >= missing[0]), default=None)
-        is_forbidden = any(area.forbids_extension for area in self._areas.values())
+        end = min((mark for mark in marks if missing and mark >= missing[0]), default=None)
+        is_forbidden = any(area.forbids_extension for area in self.areas.values())
         if end is None or is_forbidden or self._has_unliftable_stop:
             return {}
         parts: Parts = {}
         for index in takewhile(lambda index: index <= end, missing):
-            parts.setdefault(self.path[index][0], []).append(index)
-        if any(
-            area.has_stopped_block and parts.keys() - {index} for index, area in self._areas.items()
-        ):
+            parts.setdefault(path[index][0], []).append(index)
+        is_queueing = not self._is_new_stretch(parts) and not self._is_attempt_open
+        if self._is_paused(parts) and not is_queueing:
             return {}
         # An application that has stopped requesting gets no more track.
-        return parts if all(self._areas[area].train.has_lease for area in parts) else {}
+        return parts if all(self.areas[area].train.has_lease for area in parts) else {}
 
-    def _return_stray_links(self) -> None:
+    def _mark_stale_segments(self, marks: Collection[int]) -> None:
         """Give back what an earlier process or a lost release has left, unless it may be in use."""
-        path, areas = self.path, self._areas
-        first_missing = next(iter(self._list_missing()), len(path))
-        near_half = self._find_near_half(first_missing)
-        for area in areas.values():
-            area.established_links &= area.train.held_links
-        for index in filter(self._is_kept, range(near_half.start)):
-            areas[path[index][0]].established_links.add(path[index][1] // 2)
+        path = self.path
+        gap = next((i for i, it in enumerate(path) if not self._is_usable(it)), len(path))
+        if gap == 0:
+            # The gap may be behind the train.
+            return
+        is_at_border = gap < len(path) and path[gap][0] != path[gap - 1][0]
+        reached_end = max((it + 1 for it in marks if is_at_border and it < gap), default=gap)
+        for index, segment in path[:reached_end]:
+            self.areas[index].reached_links.add(segment // 2)
 
-        def is_stray(index: int, detections: Collection[Detection]) -> bool:
-            area, segment = areas[path[index][0]], path[index][1]
-            if not self._is_kept(index) or segment // 2 in area.established_links:
-                return False
+        def is_stale(each: NetworkSegment, detections: Collection[Detection]) -> bool:
+            area, link = self.areas[each[0]], each[1] // 2
+            is_unreached = self._is_usable(each) and link not in area.reached_links
+            return is_unreached and area.held_blocks[link].detection in detections
+
+        stale = list(takewhile(lambda it: self.areas[it[0]].has_answered, path[gap:]))
+        if stale and all(is_stale(it, [Detection.CLEAR]) for it in path[reached_end:gap]):
+            stale[:0] = path[reached_end:gap]
+        for index, segment in stale:
             # A stop applies only while the train keeps a block in its area.
-            return not area.is_stopping and area.get_detection(segment) in detections
-
-        stray: set[int] = set()
-        answered = takewhile(lambda index: areas[path[index][0]].train.reply, range(len(path)))
-        if path and self._is_kept(0):
-            unoccupied = (Detection.CLEAR, Detection.UNKNOWN)
-            stray |= {i for i in answered if i > first_missing and is_stray(i, unoccupied)}
-        if near_half and self._is_kept(0) and areas[path[first_missing][0]].train.reply:
-            is_unused = all(is_stray(index, [Detection.CLEAR]) for index in near_half)
-            stray.update(near_half if is_unused else ())
-        for index in sorted(stray, reverse=True):
-            # A request cannot omit a segment before one that it keeps.
-            if index == max(filter(self._is_kept, self._list_indexes(path[index][0]))):
-                areas[path[index][0]].start_return([path[index][1] // 2])
-
-    def _find_near_half(self, first_missing: int) -> range:
-        """Return the indexes between the last mark and a border before `first_missing`."""
-        path, marks = self.path, [mark for mark in self._marks if mark < first_missing]
-        if (
-            marks
-            and first_missing < len(path)
-            and path[first_missing - 1][0] != path[first_missing][0]
-        ):
-            return range(max(marks) + 1, first_missing)
-        return range(first_missing, first_missing)
-
-    def _settle_attempt(self) -> None:
-        parts = [(self._areas[index], links) for index, links in self._attempt.items()]
-        lacking = [area.train for area, links in parts if not links <= area.train.held_links]
-        if not lacking:
-            for area, _ in parts:
-                area.provisional_links.clear()
-                area.update_unused_segments()
-            self._attempt = {}
-        elif any(not train.is_unanswered for train in lacking) or any(
-            area.train.is_silent for area, _ in parts
-        ):
-            self._fail_attempt()
-
-    def _start_attempt(self, parts: Parts) -> None:
-        self._attempt = {
-            area: {self.path[index][1] // 2 for index in part} for area, part in parts.items()
-        }
-        for index, links in self._attempt.items():
-            self._areas[index].provisional_links = set(links)
-            self._areas[index].unused_segments = tuple(self.path[i][1] for i in parts[index])
-
-    def _fail_attempt(self) -> None:
-        """End the attempt, if there is one, and forget the states of the parts."""
-        for index, links in self._attempt.items():
-            area = self._areas[index]
-            if area.train.is_unanswered or links & area.train.held_links:
-                area.start_return()
-            elif not area.is_returning:
-                area.provisional_links.clear()
-        self._attempt = {}
-        for area in self._areas.values():
-            area.claim_end, area.is_claim_current = None, False
-
-    def _get_state(self, index: int) -> AuthorityEnd | None:
-        area = self._areas[index]
-        return None if area.train.is_silent or area.is_returning else area.claim_end
+            area, unoccupied = self.areas[index], (Detection.CLEAR, Detection.UNKNOWN)
+            if is_stale((index, segment), unoccupied) and not area.is_stopping:
+                area.provisional_links.add(segment // 2)
 
     def _get_cluster_id(self, index: int) -> bytes:
-        return self._areas[index].train.cluster.cluster_id
+        return self.areas[index].train.cluster.cluster_id
 
-    def _is_attempt_due(self, parts: Parts) -> bool:
-        if not all(isinstance(self._get_state(index), Ready) for index in parts):
-            return False
-        claiming = [index for index in parts if isinstance(self._areas[index].train.request, Claim)]
-        return not claiming or self._areas[min(claiming, key=self._get_cluster_id)].is_end_of_claim
+    def _begin_attempt(self) -> None:
+        states = {index: self.areas[index] for index in self._part_segments}
+        claiming = [index for index, area in states.items() if area.is_claiming]
+        if (
+            len(states) > 1
+            and not self._is_paused(states)
+            and claiming
+            and states[min(claiming, key=self._get_cluster_id)].part_state is PartState.CLAIMED
+            and all(area.part_state in _READY_STATES for area in states.values())
+        ):
+            self._is_attempt_open = True
+            for index, area in states.items():
+                area.unused_segments = self._part_segments[index]
+                area.provisional_links = {segment // 2 for segment in area.unused_segments}
+                area.part_state = PartState.OBSTRUCTED
 
-    def _must_wait(self, index: int, parts: Parts) -> bool:
-        part, own_state = parts[index], self._get_state(index)
-        is_due = isinstance(own_state, Due) and not isinstance(own_state.obstacle, AwaitingClear)
-        for other in parts.keys() - {index}:
-            match self._get_state(other):
-                case Ready() | Due(_, AwaitingClear()):
-                    continue
-                case Due() if parts[other][0] > part[0 if is_due else -1]:
-                    continue
-                case Queued() if self._get_cluster_id(other) > self._get_cluster_id(index):
-                    continue
-            return True
-        return False
+    def _build_request(self, index: int, parts: Parts, is_renewal: bool) -> Request:
+        area = self.areas[index]
+        indexes = [i for i, (each, _) in enumerate(self.path) if each == index]
+        last_usable = max((i for i in indexes if self._is_usable(self.path[i])), default=-1)
+        is_giving_back = bool(area.provisional_links) and not self._is_attempt_open
+        if index not in parts or is_giving_back or area.has_failed_release:
+            kept = tuple(self.path[i][1] for i in indexes if i <= last_usable)
+            return area.build_release(kept or (area.list_stopped_segments() if self.path else ()))
+        stretch_end = min(it for it in self._marks or () if it >= min(map(min, parts.values())))
+        end = max(i for i in indexes if i <= stretch_end)
+        marks: Collection[int] = {end}
+        kind: type[Enter | Claim | Wait] = Enter
+        if len(parts) == 1:
+            kind = area.choose_only_request(len(parts[index]), is_renewal)
+            if end == stretch_end:
+                end, marks = self._find_run_end(end) - 1, self._marks or ()
+        elif not self._is_attempt_open and not self._is_paused(parts):
+            claim_end = self._find_claim_end(index, parts)
+            kind, marks = (Wait, marks) if claim_end is None else (Claim, {claim_end})
+        kind = Wait if self._is_paused(parts) else kind
+        indexes = [i for i in indexes if i <= max(end, last_usable)]
+        mask = sum(1 << bit for bit, i in enumerate(indexes) if i in marks)
+        return kind(tuple(self.path[i][1] for i in indexes), mask)
 
-    def _choose_request(self, area_index: int, parts: Parts) -> BorderRequest | Release:
-        area, indexes = self._areas[area_index], self._list_indexes(area_index)
-        end = max(filter(self._is_kept, indexes), default=-1)
-        kind: type[BorderRequest] = Enter
-        marks: set[int] = set()
-        if area_index in parts and not area.is_returning:
-            part_end = parts[area_index][-1]
-            marks, end = {part_end}, max(end, part_end)
-            if len(parts) > 1 and not self._attempt:
-                kind = Wait if self._must_wait(area_index, parts) else Claim
-            elif len(parts) == 1 and part_end in self._marks:
-                rest = takewhile(indexes.__contains__, range(part_end, len(self.path)))
-                run_end = max(rest)
-                marks |= {mark for mark in self._marks if part_end < mark <= run_end}
-                end = max(end, run_end)
-        indexes = [index for index in indexes if index <= end]
-        segments = tuple(self.path[index][1] for index in indexes)
-        if self.path and not segments:
-            segments = area.list_stopped_segments()
-        if not marks and (area.unused_segments or not segments):
-            return Release(segments, area.unused_segments[: MAX_RELEASE_LENGTH - len(segments)])
-        return kind(segments, sum(1 << bit for bit, index in enumerate(indexes) if index in marks))
+    def _find_claim_end(self, own: int, parts: Parts) -> int | None:
+        """Return the index of the last segment that the train may claim of one of several parts.
 
+        A claim must delay neither the trains that the train waits for, nor one that has won its
+        queue. So it ends before the track by which they leave their area.
+        """
+        limit = len(self.path)
+        for index, part in parts.items():
+            area = self.areas[index]
+            if area.part_state in _OBSTRUCTED_STATES and index != own:
+                return None
+            if area.part_state is PartState.QUEUED:
+                if self._get_cluster_id(index) <= self._get_cluster_id(own):
+                    return None
+                limit = min(limit, part[0])
+            elif area.part_state is PartState.PASSING:
+                passing = (i for i in part if area.is_in_passing_block(self.path[i][1]))
+                limit = min(limit, self._find_run_end(next(passing, part[0])))
+        end = max((i for i in parts[own] if i < limit), default=None)
+        # The whole part claims nothing yet. A shorter claim would hide the obstacle, and the area
+        # would then take its train to be passing.
+        is_obstructed = self.areas[own].part_state in _OBSTRUCTED_STATES
+        return parts[own][-1] if is_obstructed and end is not None else end
 
-def _normalize(request: Request, area: _Area) -> tuple[type, tuple[int, ...], list[int]]:
-    """Return what `request` would change now, without its marks on kept links."""
-    if isinstance(request, Release | Deregister):
-        request = Enter(request.path, 0)
-    marks, kept_links = 0 if isinstance(request, Register) else request.marks, area.kept_links
-    is_kept = [segment // 2 in kept_links for segment in request.path]
-    indexes = range(len(is_kept))
-    marked = [index for index in indexes if marks >> index & 1 and not is_kept[index]]
-    end = max((index for index in indexes if is_kept[index] or index in marked), default=-1)
-    return type(request), request.path[: end + 1], marked
+    def _find_run_end(self, start: int) -> int:
+        """Return the index at which the path next leaves the area of the segment at `start`."""
+        later = range(start, len(self.path))
+        return next((i for i in later if self.path[i][0] != self.path[start][0]), len(self.path))

@@ -4,7 +4,7 @@ import itertools
 import os
 import struct
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from .config import LAYOUT_MAGIC, read_layout_file
 from .errors import ConfigError
@@ -37,6 +37,8 @@ class Topology:
     """By block."""
     safe_lengths_m: tuple[float, ...] = ()
     """By link. It is empty unless the layout is an import."""
+    line_speeds_kmh: Mapping[int, int] = field(default_factory=dict)
+    """By segment, for those that have one."""
 
     def get_length_m(self, segment: int) -> int:
         """Return the length of the block of `segment`."""
@@ -97,7 +99,7 @@ class LayoutReader:
     def read_details(self) -> bytes:
         """Read one block's details, and return their encoding."""
         start = self._offset
-        _parse_curves(self)
+        _parse_links(self)
         return self._data[start : self._offset]
 
 
@@ -158,15 +160,18 @@ def parse_topology(contents: bytes) -> Topology:
     entries = _unpack_numbers(links)
     borders = _parse_marks(reader, version, drawing) if version >= ORIGIN_VERSION else {}
     safe_lengths_m: list[float] = []
-    if is_import or drawing.origin_latitude is not None or drawing.invented_boundaries:
-        for block, group in itertools.groupby(blocks):
-            start = 2 * len(safe_lengths_m)
-            boundaries = entries[start : start + 2 * len(list(group))]
-            curves = _parse_curves(reader) if version == BORDER_VERSION else []
-            drawn_lengths_m = drawing.measure_links_m(boundaries, curves)
+    speeds_kmh: dict[int, int] = {}
+    is_import |= drawing.origin_latitude is not None or bool(drawing.invented_boundaries)
+    end = 0
+    for block, group in itertools.groupby(blocks):
+        start, end = end, end + 2 * len(list(group))
+        curves, speeds = _parse_links(reader) if version == BORDER_VERSION else ([], [])
+        speeds_kmh |= {i: int.from_bytes(it, "little") for i, it in enumerate(speeds, start) if it}
+        if is_import:
+            drawn_lengths_m = drawing.measure_links_m(entries[start:end], curves)
             safe_lengths_m += compute_safe_lengths_m(lengths_m[block], drawn_lengths_m)
     return Topology(
-        digest, entries, tuple(blocks), borders, tuple(lengths_m), tuple(safe_lengths_m)
+        digest, entries, tuple(blocks), borders, tuple(lengths_m), tuple(safe_lengths_m), speeds_kmh
     )
 
 
@@ -190,16 +195,15 @@ def _parse_marks(reader: LayoutReader, version: int, drawing: _Drawing) -> dict[
     }
 
 
-def _parse_curves(reader: LayoutReader) -> list[bytes]:
-    """Read one block's details, and return the curve of each link, if it has details of links."""
+def _parse_links(reader: LayoutReader) -> tuple[list[bytes], list[bytes]]:
+    """Read one block's details. Return each link's curve and each segment's line speed, if any."""
     for _ in range(reader.read_count()):  # Switches
         reader.read_list(1)
         for _ in range(reader.read_count()):
             reader.read_list(1)
-    curves = []
+    curves, speeds = [], []
     for _ in range(reader.read_count()):
         curves.append(reader.read_list(8))
-        for _ in range(2):  # Line speeds
-            reader.read_bytes(2 * reader.read_bytes(1)[0])
+        speeds += [reader.read_bytes(2 * reader.read_bytes(1)[0]) for _ in range(2)]
         reader.read_list(4)  # Switch positions
-    return curves
+    return curves, speeds

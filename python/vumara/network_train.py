@@ -8,6 +8,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Self
 
+from .area_state import AreaState, Deregistration
 from .area_train import AreaTrain
 from .client import DEFAULT_TIMEOUT_S, Client, poll_clients, read_monotonic_ms
 from .config import DeviceKeys
@@ -120,7 +121,7 @@ class NetworkTrain:
             if not self._trains:
                 raise ConfigError(f"keys has no entry for train {train} in any area")
             self._resources = stack.pop_all()
-        self._planner = Planner(self._trains)
+        self._planner = Planner(self._trains, [area.topology for area in network.areas])
         for area, client in enumerate(self._clients):
             # A stop also applies if the key file has lost the area's section.
             if client.load_stop(train):
@@ -213,6 +214,7 @@ class NetworkTrain:
 
     def poll(self, timeout_s: float = 0.0) -> None:
         """Send what is due and process what has arrived, blocking for at most `timeout_s`."""
+        self._planner.spread_fence()
         needed_areas = {area for area, _ in self._planner.path}
         if not self._has_requested:
             needed_areas.update(self._trains)
@@ -221,7 +223,9 @@ class NetworkTrain:
             is_urgent = area in needed_areas or self._planner.find_stop_to_store(area)
             self._clients[area].limit_attempts(train.reply is None and not is_urgent)
         needed_areas |= {
-            area for area, train in self._trains.items() if train.is_involved or train.is_waiting
+            area
+            for area, state in self._planner.areas.items()
+            if state.train.is_waiting or (state.has_answered and not state.is_idle)
         }
         now_ms = self._clock()
         self._needed_ms |= dict.fromkeys(needed_areas, now_ms)
@@ -262,26 +266,33 @@ class NetworkTrain:
     def wait_for_answers(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
         """Poll until the areas of the newest path have answered, and those that get a release.
 
-        It does not wait for a release in an area that has been silent for 1 s, except for a
-        deregistration in an area in which the train is known to hold a block.
+        A move needs an answer of one area of its path, and of each from which it needs track. It
+        waits for no other that has become silent, which takes 1 s.
+        A registration needs all of its areas, and a deregistration one area and
+        all in which the train is known to hold a block.
         """
-        path_areas = {area for area, _ in self._planner.path}
+        planner = self._planner
+        path_areas = [planner.areas[area] for area in {area for area, _ in planner.path}]
 
         def list_required() -> list[AreaTrain]:
-            named = [self._trains[area] for area in path_areas]
+            named = [area.train for area in path_areas]
             return named or [it for it in self._trains.values() if it.reply and it.reply.authority]
 
-        def is_awaited(train: AreaTrain) -> bool:
-            if train.reply is None:
-                return self._planner.is_starting(self._clock())
-            return train.is_unanswered and not train.is_overdue
+        def is_awaited(area: AreaState) -> bool:
+            if not area.has_answered:
+                return planner.is_starting(self._clock())
+            return area.is_unanswered and not area.is_silent()
 
         def is_answered() -> bool:
             required = list_required()
             if any(each.is_revoked or each.has_layout_mismatch for each in required):
                 return True
-            is_releasing = any(map(is_awaited, self._trains.values()))
-            return not (is_releasing or any(each.is_waiting for each in required))
+            areas = planner.areas.values()
+            if any(is_awaited(it) or it.deregistration is Deregistration.REQUESTED for it in areas):
+                return False
+            if planner.is_moving and any(it.is_current for it in path_areas):
+                required = [self._trains[area] for area in planner.list_stretch_areas()]
+            return not any(each.is_waiting for each in required)
 
         self.wait_until(is_answered, timeout_s)
         for train in list_required():

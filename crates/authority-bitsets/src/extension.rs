@@ -97,7 +97,7 @@ impl BitsetAuthority {
             && !is_unconfirmed
         {
             let awaited = &segments[granted_count..=usize::from(mark)];
-            self.store_ticket(train, awaited, mode == ExtensionMode::Wait);
+            self.store_ticket(train, awaited, mode);
         }
         let is_due_unless_paused = !is_grant
             && (self.tickets.by_train.get(train))
@@ -126,7 +126,8 @@ impl BitsetAuthority {
     }
 
     /// Renews the ticket of `train` for `segments`, or issues one if it has none.
-    fn store_ticket(&mut self, train: TrainId, segments: &[SegmentId], is_paused: bool) {
+    fn store_ticket(&mut self, train: TrainId, segments: &[SegmentId], mode: ExtensionMode) {
+        let is_paused = mode == ExtensionMode::Wait;
         if let Some(ticket) = self.tickets.by_train.get_mut(train)
             && *ticket.segments == *segments
         {
@@ -142,10 +143,13 @@ impl BitsetAuthority {
             }
         });
         let blocks = self.list_blocks(segments);
+        let marks_additions =
+            (is_paused || mode == ExtensionMode::Claim) && !previous.blocks.is_empty();
         let ticket = PackedTicket {
             renewed_at_ms: self.time_ms,
-            overtaken: build_mask(&blocks, |block| {
-                previous.overtaken & previous.select_block(*block) != 0
+            overtaken: build_mask(&blocks, |block| match previous.select_block(*block) {
+                0 => marks_additions,
+                bit => previous.overtaken & bit != 0,
             }),
             segments: segments.into(),
             blocks: blocks.as_slice().into(),

@@ -246,7 +246,8 @@ impl<'a> AcceptedMove<'a> {
             TicketUpdate::Keep => {}
             TicketUpdate::Delete => tickets.remove_ticket(layout, train),
             TicketUpdate::Renew(segments) => {
-                tickets.renew_ticket(layout, train, segments, is_paused, time_ms)
+                let is_queueing = is_paused || self.kind == MoveKind::Claim;
+                tickets.renew_ticket(layout, train, segments, is_paused, is_queueing, time_ms)
             }
             TicketUpdate::Issue(segments) => {
                 tickets.issue_ticket(layout, train, segments, is_paused, time_ms)

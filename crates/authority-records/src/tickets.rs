@@ -123,7 +123,7 @@ impl TicketStore {
             train,
             number: self.ticket_count,
             renewed_at_ms: time_ms,
-            entries: build_entries(layout, segments, &[]),
+            entries: build_entries(layout, segments, &[], false),
             claimed_at_ms: None,
             expiry_count: 0,
             is_paused,
@@ -138,6 +138,7 @@ impl TicketStore {
         train: TrainId,
         segments: &[SegmentId],
         is_paused: bool,
+        is_addition_overtaken: bool,
         time_ms: u64,
     ) {
         let Some(ticket) = &mut self.records[train.0 as usize] else {
@@ -151,7 +152,8 @@ impl TicketStore {
             .map(|entry| &entry.segment)
             .ne(segments)
         {
-            let entries = build_entries(layout, segments, &ticket.entries);
+            expire_claim(ticket, time_ms);
+            let entries = build_entries(layout, segments, &ticket.entries, is_addition_overtaken);
             let after = Ticket { entries, ..*ticket };
             self.replace_ticket(layout, after);
         }
@@ -218,18 +220,18 @@ pub fn iter_awaited_blocks(layout: &Layout, ticket: &Ticket) -> impl Iterator<It
         .map(|entry| layout.segment_block(entry.segment))
 }
 
-/// Each entry is overtaken if the entry of `previous` in its block is.
+/// Each entry is overtaken if the entry of `previous` in its block is, or else by `is_addition_overtaken`.
 fn build_entries(
     layout: &Layout,
     segments: &[SegmentId],
     previous: &[TicketEntry],
+    is_addition_overtaken: bool,
 ) -> Vec<TicketEntry> {
     let build_entry = |&segment| TicketEntry {
         segment,
-        is_overtaken: previous.iter().any(|entry| {
-            entry.is_overtaken
-                && layout.segment_block(entry.segment) == layout.segment_block(segment)
-        }),
+        is_overtaken: (previous.iter())
+            .find(|entry| layout.segment_block(entry.segment) == layout.segment_block(segment))
+            .map_or(is_addition_overtaken, |entry| entry.is_overtaken),
     };
     segments.iter().map(build_entry).collect()
 }

@@ -122,7 +122,7 @@ impl Database {
             None => self.tickets.delete(train, &self.configuration.layout),
             Some(_) if self.is_unconfirmed_obstacle(block, obstacle) => {}
             Some(mark_offset) => {
-                self.upsert_ticket(train, &tuples[granted_count..=mark_offset], false)
+                self.upsert_ticket(train, &tuples[granted_count..=mark_offset], None)
             }
         }
         AuthorityEnd::Obstructed { block, obstacle }
@@ -148,7 +148,7 @@ impl Database {
         let is_updated = obstruction
             .is_none_or(|(block, obstacle)| !self.is_unconfirmed_obstacle(block, obstacle));
         if is_updated {
-            self.upsert_ticket(train, awaited, is_paused);
+            self.upsert_ticket(train, awaited, Some(is_paused));
         }
         let has_due_entries =
             (self.tickets.get(train)).is_some_and(|ticket| self.has_due_entries(ticket));
@@ -218,7 +218,9 @@ impl Database {
     }
 
     /// Renews the ticket of `train` with the entries `awaited`, or issues one if it has none.
-    fn upsert_ticket(&mut self, train: TrainId, awaited: &[PathTuple], is_paused: bool) {
+    /// `is_wait` is `None` unless the request is a `Claim` or a `Wait`.
+    fn upsert_ticket(&mut self, train: TrainId, awaited: &[PathTuple], is_wait: Option<bool>) {
+        let is_paused = is_wait == Some(true);
         let layout = &self.configuration.layout;
         let previous = self.tickets.get(train);
         let previous_entries = previous.map_or(&[][..], |ticket| &ticket.entries);
@@ -228,9 +230,11 @@ impl Database {
         }
         let join_previous = |tuple: &PathTuple| TicketEntry {
             segment: tuple.segment,
-            is_overtaken: (previous_entries.iter()).any(|entry| {
-                entry.is_overtaken && layout.segment_block(entry.segment) == tuple.block
-            }),
+            is_overtaken: (previous_entries.iter())
+                .find(|entry| layout.segment_block(entry.segment) == tuple.block)
+                .map_or(is_wait.is_some() && previous.is_some(), |entry| {
+                    entry.is_overtaken
+                }),
         };
         let ticket = Ticket {
             train,

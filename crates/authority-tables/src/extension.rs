@@ -89,7 +89,7 @@ impl Tables {
         let keeps_ticket = granted_count == retained_count && continued_number.is_some();
         match extension.list_marks(index..path.len()).next() {
             Some(mark) if !self.is_unconfirmed(block, obstacle) => {
-                self.store_ticket(extension, &path[granted_count..=mark], keeps_ticket);
+                self.store_ticket(extension, &path[granted_count..=mark], keeps_ticket, false);
             }
             Some(_) if keeps_ticket => {}
             _ => {
@@ -122,7 +122,7 @@ impl Tables {
         let is_unconfirmed =
             obstruction.is_some_and(|(block, obstacle)| self.is_unconfirmed(block, obstacle));
         if !is_unconfirmed {
-            self.store_ticket(extension, &path[retained_count..=mark], keeps_ticket);
+            self.store_ticket(extension, &path[retained_count..=mark], keeps_ticket, true);
         } else if !keeps_ticket {
             self.tickets.remove_ticket(train);
         }
@@ -173,13 +173,19 @@ impl Tables {
     }
 
     /// Renews the train's ticket with `segments` if `keeps_ticket`, and otherwise issues a new one.
-    fn store_ticket(&mut self, extension: &Extension, segments: &[SegmentId], keeps_ticket: bool) {
+    fn store_ticket(
+        &mut self,
+        extension: &Extension,
+        segments: &[SegmentId],
+        keeps_ticket: bool,
+        is_queueing: bool,
+    ) {
         let &Extension {
             train, is_paused, ..
         } = extension;
         if keeps_ticket {
             self.tickets
-                .renew_ticket(train, segments, is_paused, self.batch_time_ms);
+                .renew_ticket(train, segments, is_paused, is_queueing, self.batch_time_ms);
         } else {
             self.tickets
                 .issue_ticket(train, segments, is_paused, self.batch_time_ms);

@@ -170,6 +170,7 @@ impl TicketTable {
         train: TrainId,
         segments: &[SegmentId],
         is_paused: bool,
+        is_new_entry_overtaken: bool,
         batch_time_ms: u64,
     ) {
         self.purge_tickets(batch_time_ms);
@@ -185,14 +186,15 @@ impl TicketTable {
             .ne(segments)
             && let Some(mut ticket) = self.remove_ticket(train)
         {
-            let mut overtaken_blocks = PathBuffer::new();
+            let mut differing_blocks = PathBuffer::new();
             for entry in ticket.entries.drain(..) {
-                if entry.is_overtaken {
-                    overtaken_blocks.push(self.layout.segment_block(entry.segment));
+                if entry.is_overtaken != is_new_entry_overtaken {
+                    differing_blocks.push(self.layout.segment_block(entry.segment));
                 }
             }
             for &segment in segments {
-                let is_overtaken = overtaken_blocks.contains(&self.layout.segment_block(segment));
+                let block = self.layout.segment_block(segment);
+                let is_overtaken = differing_blocks.contains(&block) != is_new_entry_overtaken;
                 ticket.entries.push(TicketEntry {
                     segment,
                     is_overtaken,

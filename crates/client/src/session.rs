@@ -78,6 +78,8 @@ pub(crate) struct Outbox {
     pub(crate) parameters: Parameters,
     /// The newest adopted epoch does not continue the one that the client has left for it.
     pub(crate) is_left_epoch_discarded: bool,
+    /// An answer has shown that a device is fenced. A network client resets it.
+    pub(crate) has_fenced_device: bool,
 }
 
 /// Limits the session probes of one client.
@@ -648,7 +650,7 @@ impl<T: Tally> Session<T> {
         outbox
             .heights
             .record_answer(now, probe.first_sent_us, height);
-        self.detect_takeover(outcome, session_number);
+        outbox.has_fenced_device |= self.detect_takeover(outcome, session_number);
         if outcome == Outcome::SessionMismatch && session_number >= self.number {
             return None;
         }

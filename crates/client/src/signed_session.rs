@@ -208,6 +208,7 @@ impl SignedSession {
         };
         let answer = &certificate.answer;
         if self.discard_fenced_answer(index, answer.outcome, answer.session) {
+            outbox.has_fenced_device = true;
             return Ok(Some(Certification::FencedOpen));
         }
         let settled = self.settle_input(now, index);

@@ -806,7 +806,6 @@ fn a_process_that_one_area_has_fenced_opens_no_session_in_another() {
     let request = NetworkRequest::Move { path, marks: 1 };
     (network.client.send_request(network.now, train, &request)).unwrap();
     network.drive_area(0, |mock| show_takeover(mock, 2));
-    (network.client.send_request(network.now, train, &request)).unwrap();
     assert!(!network.drive_area(1, |mock| is_open_repeated(mock, 1)));
 }
 

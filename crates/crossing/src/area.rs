@@ -1,34 +1,22 @@
 //! What a train has asked one area, and what the area has answered.
 
 use vumara_authority::{
-    AuthorityEnd, HeldBlock, Obstacle, Outcome, Request, SegmentId, TrainReply,
+    AuthorityEnd, HeldBlock, Outcome, Request, SegmentId, TICKET_LIFETIME_MS, TrainReply,
 };
 
 use crate::SILENCE_TIMEOUT_US;
+use crate::claims::PartState;
 
 /// The most segments that fit into the two lists of a `Release`.
 const MAX_RELEASE_LENGTH: usize = 125;
 
-/// What the newest reply to a `Claim` or `Wait` says about a part.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum PartState {
-    #[default]
-    Obstructed,
-    /// A train that asked later is in the way.
-    Passing,
-    /// A block waits for its sensor's report after a release.
-    Released,
-    /// A train that asked earlier claims a block.
-    Queued,
-    Ready {
-        is_claimed: bool,
-    },
-}
-
-/// A deregistration that the area has not accepted yet. It precedes every other request.
+/// A deregistration that the area has not answered yet. It precedes every other request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Deregistration {
+    /// No area has answered it. The process may be fenced, so a later one must not inherit it.
     Requested,
+    /// Another area has answered it.
+    Confirmed,
     /// An earlier process stored it. It ends if the train holds a block, which may be of a later journey.
     Restored,
 }
@@ -57,12 +45,16 @@ pub(crate) struct AreaState {
     pub(crate) last_request: Option<Request>,
     /// When the first request since the last reply was sent.
     pub(crate) unanswered_since_us: Option<u64>,
+    /// When `last_request` was sent.
+    requested_at_us: u64,
+    /// How long the newest answered request took.
+    latency_us: u64,
     /// Whether the newest reply is to a request that was refused, and that omits a held block.
     pub(crate) has_failed_release: bool,
     pub(crate) part_state: PartState,
     /// Whether the newest request was obstructed or refused, so that the train may have a ticket.
     is_pending: bool,
-    /// Whether a recovery may have lost the effect of `last_request`.
+    /// Whether a recovery may have lost the effect of `last_request`, or of an earlier process's.
     pub(crate) is_request_lost: bool,
     is_recalled: bool,
     is_removed: bool,
@@ -174,14 +166,16 @@ impl AreaState {
         self.has_restored_stop |= self.is_stopping();
         (self.last_request, self.is_request_lost) = (Some(request.clone()), false);
         self.unanswered_since_us.get_or_insert(now_us);
+        self.requested_at_us = now_us;
         self.drop_omitted_blocks();
     }
 
     /// The held blocks stay until the next reply, since the train may be braking in them.
     pub(crate) fn record_recovery(&mut self) {
-        (self.has_answered, self.is_request_lost) = (false, self.last_request.is_some());
+        self.is_request_lost |=
+            std::mem::take(&mut self.has_answered) || self.last_request.is_some();
         if self.last_request == Some(Request::Deregister) {
-            self.deregistration = Some(Deregistration::Requested);
+            self.deregistration.get_or_insert(Deregistration::Confirmed);
         }
     }
 
@@ -199,9 +193,23 @@ impl AreaState {
         self.is_claiming() || matches!(self.last_request, Some(Request::Wait { .. }))
     }
 
-    /// Whether the area has left requests unanswered for [`SILENCE_TIMEOUT_US`].
-    pub(crate) fn is_silent(&self, now_us: u64) -> bool {
-        (self.unanswered_since_us).is_some_and(|since_us| now_us >= since_us + SILENCE_TIMEOUT_US)
+    /// Returns from when the area is silent. One that answers slowly gets twice its latency, or no
+    /// attempt that includes it could end.
+    pub(crate) fn find_silence_deadline(&self) -> Option<u64> {
+        Some(self.unanswered_since_us? + self.compute_silence_timeout_us())
+    }
+
+    fn compute_silence_timeout_us(&self) -> u64 {
+        (2 * self.latency_us).clamp(SILENCE_TIMEOUT_US, 1_000 * TICKET_LIFETIME_MS)
+    }
+
+    /// Whether `request` may still be answered. Its renewal would supersede that answer, so an area
+    /// that is slower than the application would never give one.
+    pub(crate) fn is_awaiting(&self, now_us: u64, request: &Request) -> bool {
+        self.unanswered_since_us.is_some()
+            && self.last_request.as_ref() == Some(request)
+            && now_us
+                < self.requested_at_us + self.compute_silence_timeout_us() + SILENCE_TIMEOUT_US
     }
 
     /// An area refuses a `Register` or a `Move` of the planner if the train holds a block there.
@@ -224,7 +232,7 @@ impl AreaState {
         }
     }
 
-    pub(crate) fn record_reply(&mut self, reply: &TrainReply) {
+    pub(crate) fn record_reply(&mut self, now_us: u64, reply: &TrainReply) {
         (self.has_answered, self.has_restored_stop) = (true, false);
         self.held_blocks.clone_from(&reply.authority);
         self.has_listed_blocks = !reply.authority.is_empty();
@@ -235,10 +243,13 @@ impl AreaState {
             // The last request may still execute.
             return self.drop_omitted_blocks();
         }
-        self.unanswered_since_us = None;
+        if self.unanswered_since_us.take().is_some() {
+            self.latency_us = now_us.saturating_sub(self.requested_at_us);
+        }
         match (&self.last_request, reply.outcome) {
             (Some(Request::Release { .. }), Outcome::Accepted(_)) => self.unused_segments.clear(),
-            (Some(Request::Deregister), Outcome::Accepted(_)) => self.deregistration = None,
+            // Only a removal refuses it, which has ended the journey. A reinstatement begins another.
+            (Some(Request::Deregister), _) => self.deregistration = None,
             _ => {}
         }
         let path = self
@@ -248,20 +259,11 @@ impl AreaState {
         self.has_failed_release =
             !(reply.authority.iter()).all(|held| contains_link(path, held.segment));
         self.is_recalled = reply.find_recalled_block().is_some();
-        self.is_pending = !matches!(
-            reply.outcome,
-            Outcome::Accepted(AuthorityEnd::PathEnd | AuthorityEnd::Unmarked)
-        );
-        self.part_state = match reply.outcome {
-            Outcome::Accepted(AuthorityEnd::Ready) => PartState::Ready {
-                is_claimed: self.is_claiming(),
-            },
-            Outcome::Accepted(AuthorityEnd::Due { obstacle, .. }) => match obstacle {
-                Obstacle::AwaitingClear => PartState::Released,
-                _ => PartState::Passing,
-            },
-            Outcome::Accepted(AuthorityEnd::Queued { .. }) => PartState::Queued,
-            _ => PartState::Obstructed,
-        };
+        self.is_pending = !self.is_recalled
+            && !matches!(
+                reply.outcome,
+                Outcome::Accepted(AuthorityEnd::PathEnd | AuthorityEnd::Unmarked)
+            );
+        self.part_state = PartState::from_outcome(reply.outcome, self.is_claiming());
     }
 }

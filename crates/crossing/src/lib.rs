@@ -2,6 +2,7 @@
 //! permission. `docs/protocol.md` is the specification. Sessions, votes and lifetimes are the client's.
 
 mod area;
+mod claims;
 mod permission;
 mod planner;
 mod stretch;

@@ -61,12 +61,14 @@ impl Planner {
     ///
     /// `occupied_segments` are all that any part of the train is on, in either direction.
     /// `find_permission` takes a segment and the path beyond the train's front. It returns `None`
-    /// unless the client of that area knows the segment as held in this direction.
+    /// unless the client of that area knows the segment as held in this direction. `has_current_layout`
+    /// tells whether the planner has the newest layout that the client knows of in an area.
     pub fn get_permitted_blocks(
         &self,
         now_us: u64,
         occupied_segments: &[NetworkSegment],
         find_permission: impl Fn(NetworkSegment, &[NetworkSegment]) -> Option<AreaPermission>,
+        has_current_layout: impl Fn(AreaId) -> bool,
     ) -> Vec<PermittedBlock> {
         // An area that is only slower than the first may be about to show a stop.
         let is_starting = self.areas.iter().any(|state| !state.has_answered)
@@ -80,10 +82,30 @@ impl Planner {
                 it.area == occupied.area && is_same_link(it.segment, occupied.segment)
             })
         };
+        // After a reversal, only the line speed of a block differs from its last known state.
+        let find_reversed_permission = |NetworkSegment { area, segment }| {
+            let layout = &self.layouts[area.index()];
+            let known = find_permission((area, layout.segment_reverse(segment)).into(), &[])?.held;
+            let limits_kmh = [
+                known.speed_limit_kmh,
+                layout.segment_line_speed_kmh(segment),
+            ];
+            let speed_limit_kmh = limits_kmh.into_iter().flatten().min();
+            has_current_layout(area).then_some(AreaPermission {
+                held: HeldBlock {
+                    segment,
+                    speed_limit_kmh,
+                    ..known
+                },
+                is_current: false,
+                is_passable: false,
+            })
+        };
         let find_permission = |index: usize, front_index: usize| {
             let segment = *path.get(index)?;
             let provisional_segments = &self.get_area(segment.area).provisional_segments;
             find_permission(segment, &path[front_index + 1..])
+                .or_else(|| find_reversed_permission(segment))
                 .filter(|_| !contains_link(provisional_segments, segment.segment))
         };
         let Some((front_index, mut range)) =

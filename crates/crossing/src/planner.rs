@@ -1,12 +1,16 @@
 //! Decides what to ask each area.
 
-use vumara_authority::{Detection, MAX_PATH_LENGTH, Outcome, Request, SegmentId, TrainReply};
-use vumara_layout::{AreaId, NetworkSegment};
+use std::sync::Arc;
 
-use crate::area::{AreaState, Deregistration, PartState, contains_link};
+use vumara_authority::{Detection, MAX_PATH_LENGTH, Outcome, Request, SegmentId, TrainReply};
+use vumara_layout::{Area, AreaId, Layout, NetworkSegment};
+
+use crate::area::{AreaState, Deregistration, contains_link, is_same_link};
+use crate::claims::PartState;
 use crate::stretch::{Part, Stretch, find_stretch};
 
-/// How long an area may leave requests unanswered before the train stops claiming track for it.
+/// How long an area that keeps the deadline may leave requests unanswered before the train stops
+/// claiming track for it.
 pub const SILENCE_TIMEOUT_US: u64 = 1_000_000;
 
 /// The state of one train's process in all areas.
@@ -17,23 +21,27 @@ pub const SILENCE_TIMEOUT_US: u64 = 1_000_000;
 pub struct Planner {
     /// By [`AreaId`].
     pub(crate) areas: Vec<AreaState>,
+    /// By [`AreaId`].
+    pub(crate) layouts: Vec<Arc<Layout>>,
     /// The application's newest path.
     pub(crate) path: Vec<NetworkSegment>,
     /// Its marks, or `None` for a registration and before the first request.
     pub(crate) marks: Option<u64>,
     /// The parts to which the areas' states refer.
-    parts: Vec<Part>,
+    pub(crate) parts: Vec<Part>,
     is_attempt_open: bool,
     /// When the first area answered its session opening.
     pub(crate) first_answer_us: Option<u64>,
 }
 
 impl Planner {
-    /// Starts without any area's answer. `cluster_ids` are in the order of [`AreaId`].
-    pub fn new(cluster_ids: &[[u8; 16]]) -> Self {
-        let get_rank = |id| cluster_ids.iter().filter(|&other| other < id).count();
+    /// Starts without any area's answer. `areas` are in the order of [`AreaId`].
+    pub fn new(areas: &[Area]) -> Self {
+        let get_rank =
+            |own: &Area| (areas.iter().filter(|it| it.cluster_id < own.cluster_id)).count();
         Self {
-            areas: (cluster_ids.iter().map(get_rank).map(AreaState::new)).collect(),
+            areas: (areas.iter().map(get_rank).map(AreaState::new)).collect(),
+            layouts: areas.iter().map(|it| it.layout.clone()).collect(),
             path: Vec::new(),
             marks: None,
             parts: Vec::new(),
@@ -79,13 +87,16 @@ impl Planner {
         let is_repetition = self.path.is_empty() && self.marks.is_some();
         if path.is_empty() && !is_repetition {
             for state in &mut self.areas {
-                state.deregistration = Some(Deregistration::Requested);
+                state.deregistration = Some(match state.deregistration {
+                    None | Some(Deregistration::Requested) => Deregistration::Requested,
+                    Some(_) => Deregistration::Confirmed,
+                });
             }
         }
         self.replace_path(path, Some(marks));
         for part in &self.parts {
             let state = &mut self.areas[part.area.index()];
-            if state.is_silent(now_us) {
+            if (state.find_silence_deadline()).is_some_and(|time_us| now_us >= time_us) {
                 state.part_state = PartState::Obstructed;
                 self.is_attempt_open = false;
             }
@@ -101,13 +112,43 @@ impl Planner {
         area: AreaId,
         reply: &TrainReply,
     ) -> Vec<(AreaId, Request)> {
+        if self.get_area(area).last_request == Some(Request::Deregister)
+            && self.get_area(area).deregistration == Some(Deregistration::Requested)
+            && reply.outcome != Outcome::Described
+        {
+            for it in self.areas.iter_mut().flat_map(|it| &mut it.deregistration) {
+                *it = Deregistration::Confirmed;
+            }
+        }
         let state = &mut self.areas[area.index()];
-        state.record_reply(reply);
+        let known_segments = Vec::from_iter(
+            state
+                .held_blocks
+                .iter()
+                .filter(|_| state.is_request_lost)
+                .map(|it| it.segment),
+        );
+        state.record_reply(now_us, reply);
+        if state.is_request_lost && self.marks.is_some() {
+            // The recovery's stop must not apply through a block whose release it has lost.
+            state.held_blocks.retain(|held| {
+                let is_named =
+                    |it: &NetworkSegment| it.area == area && is_same_link(it.segment, held.segment);
+                contains_link(&known_segments, held.segment) || self.path.iter().any(is_named)
+            });
+        }
         self.first_answer_us.get_or_insert(now_us);
-        if state.is_queueing() {
+        if let Some(part) = self.parts.iter().find(|part| part.area == area)
+            && self.parts.len() > 1
+            && state.is_queueing()
+        {
+            if matches!(state.part_state, PartState::Ready { .. })
+                && !(state.last_request.iter()).any(|it| part.is_covered_by(it))
+            {
+                state.part_state = PartState::NearlyReady;
+            }
             // An earlier `Enter`, or a repetition of it, may have obtained this part alone.
-            let part = self.parts.iter().filter(|part| part.area == area);
-            for &segment in part.flat_map(|part| &part.segments) {
+            for &segment in &part.segments {
                 if state.find_usable_block(segment).is_some() {
                     state.provisional_segments.push(segment);
                 }
@@ -158,6 +199,11 @@ impl Planner {
         !state.has_answered || state.unanswered_since_us.is_some()
     }
 
+    /// Returns whether `area` has been sent a request that it has not answered.
+    pub fn has_pending_request(&self, area: AreaId) -> bool {
+        self.get_area(area).unanswered_since_us.is_some()
+    }
+
     /// Returns whether the newest reply of `area` lists a block, whose release it has thus not answered.
     pub fn has_listed_blocks(&self, area: AreaId) -> bool {
         self.get_area(area).has_listed_blocks
@@ -166,11 +212,10 @@ impl Planner {
     /// Returns from when `area` counts as silent, unless it answers first.
     pub fn find_silence_deadline(&self, area: AreaId) -> Option<u64> {
         let state = self.get_area(area);
-        let since_us = match state.has_answered {
-            true => state.unanswered_since_us,
-            false => self.first_answer_us,
-        };
-        Some(since_us? + SILENCE_TIMEOUT_US)
+        match state.has_answered {
+            true => state.find_silence_deadline(),
+            false => Some(self.first_answer_us? + SILENCE_TIMEOUT_US),
+        }
     }
 
     /// Makes a stop of `area`, which applied to an earlier process, apply until `area` answers.
@@ -193,9 +238,15 @@ impl Planner {
         state.deregistration = (!state.has_answered).then_some(Deregistration::Restored);
     }
 
-    /// Returns whether `area` has yet to accept a deregistration, which a later process must restore.
+    /// Returns whether `area` has yet to answer a deregistration that another area has answered, which
+    /// a later process must restore.
     pub fn is_deregistering(&self, area: AreaId) -> bool {
-        self.get_area(area).deregistration.is_some()
+        (self.get_area(area).deregistration).is_some_and(|it| it != Deregistration::Requested)
+    }
+
+    /// Returns whether no area has answered the application's deregistration yet.
+    pub fn is_deregistration_unanswered(&self) -> bool {
+        (self.areas.iter()).any(|it| it.deregistration == Some(Deregistration::Requested))
     }
 
     /// Returns an area whose stop order or removal applies to the train.
@@ -235,12 +286,36 @@ impl Planner {
 
     fn replace_path(&mut self, path: &[NetworkSegment], marks: Option<u64>) {
         assert!(path.len() <= MAX_PATH_LENGTH, "path_length={}", path.len());
+        self.drop_abandoned_segments(path);
         path.clone_into(&mut self.path);
         self.marks = marks;
         (self.areas.iter_mut()).for_each(|state| state.deferred_registration = None);
         let borders = path.windows(2).filter(|pair| pair[0].area != pair[1].area);
         for it in borders.flatten().rev() {
             self.areas[it.area.index()].border_segment = Some(it.segment);
+        }
+    }
+
+    /// The train cannot be braking in a segment that `path` omits, even if it keeps that for a stop, or
+    /// in one that it has passed and that `path` names again after a gap, as on a ring.
+    fn drop_abandoned_segments(&mut self, path: &[NetworkSegment]) {
+        let is_usable =
+            |it: &&NetworkSegment| (self.get_area(it.area).find_usable_block(it.segment)).is_some();
+        if !path.iter().any(|it| is_usable(&it)) {
+            return;
+        }
+        let passed_count = (self.path.iter().position(|it| *it == path[0])).unwrap_or(0);
+        let beyond_gap = path.iter().skip_while(is_usable).filter(is_usable);
+        for it in Vec::from_iter(beyond_gap.filter(|it| self.path[..passed_count].contains(it))) {
+            let state = &mut self.areas[it.area.index()];
+            if !state.is_stopping() {
+                state.provisional_segments.push(it.segment);
+            }
+        }
+        for (area, state) in (0..).map(AreaId).zip(&mut self.areas) {
+            state.reached_segments.retain(|&segment| {
+                (path.iter()).any(|it| it.area == area && is_same_link(it.segment, segment))
+            });
         }
     }
 
@@ -274,18 +349,19 @@ impl Planner {
         let is_new_stretch = stretch.parts != self.parts;
         if is_new_stretch {
             self.end_attempt();
-            self.parts.clone_from(&stretch.parts);
         }
+        self.parts.clone_from(&stretch.parts);
         self.begin_attempt();
         for area in (0..self.areas.len() as u32).map(AreaId) {
             if !self.get_area(area).takes_requests() || !self.needs_area(area) {
                 continue;
             }
-            let request = self.build_request(area, &stretch, marks);
+            let request = self.build_request(area, &stretch, marks, is_renewal);
             let state = &mut self.areas[area.index()];
             let is_due = match &state.last_request {
                 _ if state.is_idle() => !request.get_path().is_empty(),
-                _ if is_renewal || state.is_request_lost => true,
+                _ if state.is_request_lost => true,
+                _ if is_renewal => !state.is_awaiting(now_us, &request),
                 None => true,
                 Some(_) if state.is_settled_at(request.get_path()) => false,
                 Some(Request::Wait { .. }) if is_new_stretch => true,
@@ -300,9 +376,16 @@ impl Planner {
     }
 
     fn is_stretch_barred(&self, stretch: &Stretch) -> bool {
+        let is_queueing = stretch.parts == self.parts && !self.is_attempt_open;
+        self.areas.iter().any(AreaState::bars_extension)
+            || (self.is_stretch_paused(&stretch.parts) && !is_queueing)
+    }
+
+    /// Returns whether a held block has a stop or an unproven switch, of which the area of one of
+    /// `parts` knows nothing. The train then takes none of them, and only keeps its tickets.
+    fn is_stretch_paused(&self, parts: &[Part]) -> bool {
         (0..).map(AreaId).zip(&self.areas).any(|(area, state)| {
-            let has_foreign_part = stretch.parts.iter().any(|part| part.area != area);
-            state.bars_extension() || (has_foreign_part && state.has_stopped_block())
+            parts.iter().any(|part| part.area != area) && state.has_stopped_block()
         })
     }
 
@@ -386,7 +469,9 @@ impl Planner {
     fn begin_attempt(&mut self) {
         let mut states = self.parts.iter().map(|part| self.get_area(part.area));
         let first_claim = (states.clone().filter(|it| it.is_claiming())).min_by_key(|it| it.rank);
-        if first_claim.is_none_or(|it| it.part_state != PartState::Ready { is_claimed: true })
+        if self.parts.len() == 1
+            || self.is_stretch_paused(&self.parts)
+            || first_claim.is_none_or(|it| it.part_state != PartState::Ready { is_claimed: true })
             || !states.all(|state| matches!(state.part_state, PartState::Ready { .. }))
         {
             return;
@@ -400,15 +485,21 @@ impl Planner {
         }
     }
 
-    fn build_request(&self, area: AreaId, stretch: &Stretch, path_marks: u64) -> Request {
+    fn build_request(
+        &self,
+        area: AreaId,
+        stretch: &Stretch,
+        path_marks: u64,
+        is_renewal: bool,
+    ) -> Request {
         let (state, is_own) = (self.get_area(area), |it: &NetworkSegment| it.area == area);
         let usable_end = (self.path.iter())
             .rposition(|it| is_own(it) && state.find_usable_block(it.segment).is_some())
             .map_or(0, |index| index + 1);
         let is_giving_back = (!self.is_attempt_open && !state.provisional_segments.is_empty())
             || state.has_failed_release;
-        let part_index = (stretch.parts.iter()).position(|part| part.area == area);
-        let Some(part_index) = part_index.filter(|_| !is_giving_back) else {
+        let part = (stretch.parts.iter()).find(|part| part.area == area);
+        let Some(part) = part.filter(|_| !is_giving_back) else {
             let (mut path, _) = self.select_segments(area, usable_end, 0);
             if path.is_empty() && !self.path.is_empty() {
                 path = state.list_stopped_segments();
@@ -422,40 +513,20 @@ impl Planner {
             end += self.path[end..].iter().take_while(|it| is_own(it)).count();
             marks = path_marks;
         }
-        let (path, marks) = self.select_segments(area, end.max(usable_end), marks);
-        if stretch.parts.len() == 1 || self.is_attempt_open {
+        let select_segments = |marks| self.select_segments(area, end.max(usable_end), marks);
+        let (path, marks) = select_segments(marks);
+        if self.is_stretch_paused(&stretch.parts) {
+            Request::Wait { path, marks }
+        } else if stretch.parts.len() == 1 {
+            self.build_only_request(part, is_renewal, (path, marks))
+        } else if self.is_attempt_open {
             Request::Enter { path, marks }
-        } else if self.may_claim(part_index) {
+        } else if let Some(index) = self.find_claim_end(part) {
+            let marks = select_segments(1 << index).1;
             Request::Claim { path, marks }
         } else {
             Request::Wait { path, marks }
         }
-    }
-
-    /// A claim must delay neither the trains that the train waits for, nor one that has won its queue.
-    fn may_claim(&self, part_index: usize) -> bool {
-        let own_part = &self.parts[part_index];
-        let own = self.get_area(own_part.area);
-        let find_index = |part: &Part, segment: SegmentId| {
-            (self.path.iter()).position(|&it| it == (part.area, segment).into())
-        };
-        // A part that must itself be cleared keeps further trains out of its first blocks.
-        let own_segment = match own.part_state {
-            PartState::Passing => own_part.segments[0],
-            _ => own_part.segments[own_part.segments.len() - 1],
-        };
-        self.parts.iter().enumerate().all(|(index, part)| {
-            let other = self.get_area(part.area);
-            match other.part_state {
-                _ if index == part_index => true,
-                PartState::Obstructed => false,
-                PartState::Passing => {
-                    find_index(part, part.segments[0]) > find_index(own_part, own_segment)
-                }
-                PartState::Queued => other.rank > own.rank,
-                PartState::Released | PartState::Ready { .. } => true,
-            }
-        })
     }
 
     /// Returns the segments of `area` before index `end` of the path, with their share of `marks`.

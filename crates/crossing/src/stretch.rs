@@ -6,10 +6,19 @@ use vumara_layout::{AreaId, NetworkSegment};
 use crate::area::AreaState;
 
 /// The missing segments of a stretch in one area.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub(crate) struct Part {
     pub(crate) area: AreaId,
     pub(crate) segments: Vec<SegmentId>,
+    /// Their indexes in the path.
+    pub(crate) indexes: Vec<usize>,
+}
+
+/// A part stays the same while the train releases the track behind it.
+impl PartialEq for Part {
+    fn eq(&self, other: &Self) -> bool {
+        (self.area, &self.segments) == (other.area, &other.segments)
+    }
 }
 
 #[derive(Default)]
@@ -35,10 +44,14 @@ pub(crate) fn find_stretch(areas: &[AreaState], path: &[NetworkSegment], marks: 
     for index in (first_index..=mark_index).filter(is_missing) {
         let NetworkSegment { area, segment } = path[index];
         match parts.iter_mut().find(|part| part.area == area) {
-            Some(part) => part.segments.push(segment),
+            Some(part) => {
+                part.segments.push(segment);
+                part.indexes.push(index);
+            }
             None => parts.push(Part {
                 area,
                 segments: vec![segment],
+                indexes: vec![index],
             }),
         }
     }

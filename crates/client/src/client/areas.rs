@@ -18,6 +18,11 @@ impl Client {
         self.trains[train.0 as usize].session.is_fenced()
     }
 
+    /// Returns whether an answer has shown a fenced device since the last call.
+    pub(crate) fn take_fence_flag(&mut self) -> bool {
+        std::mem::take(&mut self.outbox.has_fenced_device)
+    }
+
     /// Keeps `train` from opening a session, if it has never had one.
     pub(crate) fn fence_first_open(&mut self, now: Micros, train: TrainHandle) {
         let train = &mut self.trains[train.0 as usize];
@@ -62,6 +67,14 @@ impl Client {
         is_ahead: impl Fn(SegmentId) -> bool,
     ) -> Option<AreaPermission> {
         (self.trains[train.0 as usize].permission).find_block_permission(now, segment, is_ahead)
+    }
+
+    /// Returns whether `layout_digest` is that of the newest configuration that the client knows of.
+    pub(crate) fn has_current_layout(&self, layout_digest: &[u8; 32]) -> bool {
+        match self.get_link() {
+            Some(link) => link.amendment.layout_digest.0 == *layout_digest,
+            None => (self.cluster.inheritance.iter()).all(|it| it.link_digests.is_empty()),
+        }
     }
 
     /// Returns the last known state of each block that `train` holds.

@@ -170,6 +170,7 @@ impl Client {
                 layout: StatedLayout::new(layout_digest),
                 parameters: *parameters,
                 is_left_epoch_discarded: false,
+                has_fenced_device: false,
             },
             next_resend_sweep_us: 0,
             height_probed_us: 0,

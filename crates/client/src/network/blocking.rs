@@ -194,9 +194,9 @@ impl NetworkTrainClient {
 
     /// Sends `request`, and waits until the areas have answered it and the requests that follow from it.
     ///
-    /// A move succeeds if one area of its path has answered, and waits for none that has been silent
-    /// for 1 s. A registration needs all of its areas, and a deregistration all in which the train is
-    /// known to hold a block. After a timeout, send the next request as usual.
+    /// A move succeeds if one area of its path has answered, and waits for none that has become silent,
+    /// which takes 1 s. A registration needs all of its areas, and a deregistration one area and all in
+    /// which the train is known to hold a block. After a timeout, send the next request as usual.
     pub fn send_request(
         &mut self,
         request: &NetworkRequest,
@@ -220,7 +220,6 @@ impl NetworkTrainClient {
         (self.client).send_request(read_monotonic_us(), self.train, request)?;
         self.path_areas = path_areas;
         self.replies.clear();
-        // This also stores a deregistration, even if the call waits for nothing.
         self.run_once(0)?;
         loop {
             self.check_path_areas()?;
@@ -259,7 +258,10 @@ impl NetworkTrainClient {
         }));
         let may_succeed = match (is_registration, is_deregistration) {
             (true, _) => false,
-            (_, true) => !areas.iter().any(|&area| planner.has_listed_blocks(area)),
+            (_, true) => {
+                !planner.is_deregistration_unanswered()
+                    && !areas.iter().any(|&area| planner.has_listed_blocks(area))
+            }
             _ => (self.path_areas.iter()).any(|area| self.replies.contains_key(area)),
         };
         let deadlines = areas.iter().map(|&it| planner.find_silence_deadline(it));

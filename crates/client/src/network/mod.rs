@@ -163,7 +163,7 @@ impl NetworkClient {
             return Err(self.describe_error(area, error));
         }
         let handle = NetworkTrainHandle(self.trains.len() as u32);
-        (self.trains).push(NetworkTrain::new(group, &self.list_cluster_ids()));
+        (self.trains).push(NetworkTrain::new(group, self.network.areas()));
         for (area, keys) in keys {
             self.open_session(now, handle, area, keys);
         }
@@ -212,14 +212,10 @@ impl NetworkClient {
         }))
     }
 
-    fn list_cluster_ids(&self) -> Vec<[u8; 16]> {
-        Vec::from_iter(self.network.areas().iter().map(|area| area.cluster_id))
-    }
-
     /// Calls [`Client::restart_train`] in every area, and discards the plan of `train`. It keeps what
     /// a new process would restore.
     pub fn restart_train(&mut self, now: Micros, train: NetworkTrainHandle) {
-        let mut planner = Planner::new(&self.list_cluster_ids());
+        let mut planner = Planner::new(self.network.areas());
         let mut stored_blocks = Vec::new();
         for area in self.network.area_ids() {
             if self.get_planner(train).find_stop_to_store(area) == Some(true) {
@@ -289,6 +285,7 @@ impl NetworkClient {
                 Err(error) => AreaSession::Rejected(error),
             },
         };
+        train.spread_fence(now, &mut self.areas);
         train.update_connections(&mut self.areas);
     }
 
@@ -341,7 +338,7 @@ impl NetworkClient {
     /// can cause further requests, which renew no permission beyond the lifetime of this one. From
     /// this call on, [`Self::get_permitted_blocks`] omits every block that `request` does not retain.
     ///
-    /// Returns the areas that got a request at once, each with its ticket in that area's events.
+    /// Returns the areas that then have an unanswered request, each with its ticket in that area's events.
     /// After an error nothing was sent, and the previous request still applies.
     pub fn send_request(
         &mut self,
@@ -368,7 +365,8 @@ impl NetworkClient {
             NetworkRequest::Register { path } => train.planner.plan_registration(now, path),
             NetworkRequest::Move { path, marks } => train.planner.plan_move(now, path, *marks),
         };
-        Ok(train.send_requests(now, requests, &mut self.areas))
+        train.send_requests(now, requests, &mut self.areas);
+        Ok(train.list_pending_tickets())
     }
 
     /// Returns the blocks on which `train` may move at `now`, from its rear forward. The train must
@@ -385,7 +383,7 @@ impl NetworkClient {
         if !is_facing_path(train.planner.get_path(), occupied_segments) {
             return Vec::new();
         }
-        (train.planner).get_permitted_blocks(now, occupied_segments, |segment, path_ahead| {
+        let find_permission = |segment: NetworkSegment, path_ahead: &[NetworkSegment]| {
             let (area, handle) = (segment.area, train.find_handle(segment.area)?);
             let is_ahead = |segment| {
                 let forward = NetworkSegment { area, segment };
@@ -398,6 +396,10 @@ impl NetworkClient {
                 segment.segment,
                 is_ahead,
             )
+        };
+        (train.planner).get_permitted_blocks(now, occupied_segments, find_permission, |area| {
+            (self.get_area_client(area))
+                .has_current_layout(&self.network.area_layout(area).digest())
         })
     }
 
@@ -469,6 +471,9 @@ impl NetworkClient {
     /// Must follow each call that gives the client of `area` bytes, so that no permission is derived
     /// from one area's new reply and an outdated plan.
     fn handle_events(&mut self, now: Micros, area: AreaId) {
+        if self.get_area_client_mut(area).take_fence_flag() {
+            (self.trains.iter()).for_each(|train| train.spread_fence(now, &mut self.areas));
+        }
         while let Some(event) = self.take_event(area) {
             match (&event.event, event.train) {
                 (

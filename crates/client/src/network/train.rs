@@ -2,7 +2,7 @@
 
 use vumara_authority::Request;
 use vumara_crossing::Planner;
-use vumara_layout::AreaId;
+use vumara_layout::{Area, AreaId};
 use vumara_protocol::{DeviceId, DeviceKeys};
 
 use super::{AreaClient, NetworkGroupId};
@@ -31,18 +31,21 @@ pub(super) struct NetworkTrain {
     pub(super) sessions: Vec<AreaSession>,
     /// By [`AreaId`]: whether the train counts among the users of its group's connections.
     is_connected: Vec<bool>,
+    /// By [`AreaId`]: the ticket of the last request.
+    tickets: Vec<Option<Ticket>>,
     /// The application has made a request.
     has_requested: bool,
 }
 
 impl NetworkTrain {
-    pub(super) fn new(group: NetworkGroupId, cluster_ids: &[[u8; 16]]) -> Self {
+    pub(super) fn new(group: NetworkGroupId, areas: &[Area]) -> Self {
         Self {
-            planner: Planner::new(cluster_ids),
+            planner: Planner::new(areas),
             group,
             index: None,
-            sessions: (cluster_ids.iter().map(|_| AreaSession::WithoutKeys)).collect(),
-            is_connected: vec![false; cluster_ids.len()],
+            sessions: (areas.iter().map(|_| AreaSession::WithoutKeys)).collect(),
+            is_connected: vec![false; areas.len()],
+            tickets: vec![None; areas.len()],
             has_requested: false,
         }
     }
@@ -56,6 +59,7 @@ impl NetworkTrain {
 
     pub(super) fn restart(&mut self, now: Micros, planner: Planner, areas: &mut [AreaClient]) {
         (self.planner, self.has_requested) = (planner, false);
+        self.tickets.fill(None);
         for (area, AreaClient { client, .. }) in (0..).map(AreaId).zip(&mut *areas) {
             if let Some(handle) = self.find_handle(area) {
                 client.restart_train(now, handle);
@@ -67,16 +71,21 @@ impl NetworkTrain {
     /// Must precede the requests that follow from one that the application makes at `now`.
     pub(super) fn record_request(&mut self, now: Micros, areas: &mut [AreaClient]) {
         self.has_requested = true;
+        for (area, AreaClient { client, .. }) in (0..).map(AreaId).zip(areas) {
+            if let Some(handle) = self.find_handle(area) {
+                client.record_network_request(now, handle);
+            }
+        }
+    }
+
+    /// Ends the first opens if an area has fenced the train. They would fence the later process.
+    pub(super) fn spread_fence(&self, now: Micros, areas: &mut [AreaClient]) {
         let is_fenced = (0..).map(AreaId).zip(&*areas).any(|(area, it)| {
             (self.find_handle(area)).is_some_and(|handle| it.client.is_train_fenced(handle))
         });
         for (area, AreaClient { client, .. }) in (0..).map(AreaId).zip(areas) {
-            if let Some(handle) = self.find_handle(area) {
-                // A late first open would fence the process that has taken over elsewhere.
-                if is_fenced {
-                    client.fence_first_open(now, handle);
-                }
-                client.record_network_request(now, handle);
+            if let Some(handle) = self.find_handle(area).filter(|_| is_fenced) {
+                client.fence_first_open(now, handle);
             }
         }
     }
@@ -87,13 +96,20 @@ impl NetworkTrain {
         now: Micros,
         requests: Vec<(AreaId, Request)>,
         areas: &mut [AreaClient],
-    ) -> Vec<(AreaId, Ticket)> {
-        let tickets = Vec::from_iter(requests.iter().filter_map(|&(area, ref request)| {
-            let (client, handle) = (&mut areas[area.index()].client, self.find_handle(area)?);
-            Some((area, client.send_area_request(now, handle, request)))
-        }));
+    ) {
+        for (area, request) in requests {
+            let client = &mut areas[area.index()].client;
+            self.tickets[area.index()] =
+                (self.find_handle(area)).map(|it| client.send_area_request(now, it, &request));
+        }
         self.update_connections(areas);
-        tickets
+    }
+
+    /// Returns the areas that have an unanswered request, with its ticket.
+    pub(super) fn list_pending_tickets(&self) -> Vec<(AreaId, Ticket)> {
+        let tickets = (0..).map(AreaId).zip(&self.tickets);
+        let pending = tickets.filter(|it| self.planner.has_pending_request(it.0));
+        Vec::from_iter(pending.filter_map(|(area, ticket)| Some((area, (*ticket)?))))
     }
 
     pub(super) fn update_connections(&mut self, areas: &mut [AreaClient]) {

@@ -189,6 +189,7 @@ impl Model {
         {
             return continued;
         }
+        let is_widening = continued.is_some() && (wait.is_paused || wait.starts_claim);
         let previous = continued.unwrap_or_else(|| {
             self.state.ticket_count += 1;
             Ticket {
@@ -204,7 +205,8 @@ impl Model {
         let create_entry = |&segment: &SegmentId| TicketEntry {
             segment,
             is_overtaken: (previous.entries.iter())
-                .any(|it| it.is_overtaken && self.get_block(it.segment) == self.get_block(segment)),
+                .find(|it| self.get_block(it.segment) == self.get_block(segment))
+                .map_or(is_widening, |it| it.is_overtaken),
         };
         let mut ticket = Ticket {
             renewed_at_ms: self.state.batch_time_ms,

@@ -162,6 +162,26 @@ pub fn claim_delays_later_trains_and_wait_does_not(subject: Subject) {
     expect_end(&mut fixture, 0, &build_claim(&forward), held, &[]);
 }
 
+/// Rule 29: a train takes block 3 while a claim omits it.
+pub fn widened_claim_takes_the_holders_to_be_passing(subject: Subject) {
+    let (short, long) = ([0, 2, 4], [0, 2, 4, 6]);
+    for (request, expected) in [
+        (build_claim(&long), build_due(3, 1)),
+        (build_wait(&long), build_due(3, 1)),
+        (build_entry(&long), obstruct_by_train(3, 1)),
+    ] {
+        let mut fixture = start_area(subject);
+        expect_end(&mut fixture, 0, &build_claim(&short), Ready, &[]);
+        expect_end(&mut fixture, 1, &build_entry(&[6]), PathEnd, &[6]);
+        expect_end(&mut fixture, 0, &request, expected, &[]);
+        let ticket = &fixture.export_snapshot().tickets[0];
+        assert_eq!(ticket.entries[3].is_overtaken, expected == build_due(3, 1));
+        // A new ticket has no overtaken entry.
+        let held = obstruct_by_train(3, 1);
+        expect_end(&mut fixture, 2, &build_claim(&long), held, &[]);
+    }
+}
+
 /// Rules 16, 26 and 29.
 pub fn dispatchers_direct_a_train_that_waits_at_a_border(subject: Subject) {
     let mut fixture = start_area(subject);

@@ -116,6 +116,7 @@ macro_rules! for_all_vectors {
             train_enters_only_at_a_border
             path_leaves_and_returns_at_borders
             claim_delays_later_trains_and_wait_does_not
+            widened_claim_takes_the_holders_to_be_passing
             dispatchers_direct_a_train_that_waits_at_a_border
             deregistration_needs_no_held_block
             release_keeps_orders_and_unused_passages

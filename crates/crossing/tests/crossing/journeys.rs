@@ -61,6 +61,50 @@ fn deregistration_reaches_a_dead_area_before_the_next_journey() {
 }
 
 #[test]
+fn deregistration_that_no_area_answers_is_not_stored() {
+    let mut world = start_line(&[0, 0, 1, 1]);
+    (world.areas.iter_mut()).for_each(|area| area.dead_until_ms = u64::MAX);
+    run_move(&mut world, 0, 0..=1, [], 0);
+    assert!(!world.trains[0].planner.is_deregistering(AreaId(1)));
+    world.areas[0].dead_until_ms = 0;
+    world.run_steps(1);
+    assert!(world.trains[0].planner.is_deregistering(AreaId(1)));
+}
+
+#[test]
+fn deregistration_of_a_removed_train_spares_its_next_journey() {
+    let (mut world, train) = (start_line(&[0, 0, 1, 1]), TrainId(0));
+    let send_twice = |world: &mut World, command: Command| {
+        for dispatcher in [0, 1] {
+            world.send_command_as(DispatcherId(dispatcher), 0, &command);
+        }
+    };
+    send_twice(&mut world, Command::BeginRemoval { train });
+    run_move(&mut world, 0, 0..=1, [], 0);
+    send_twice(&mut world, Command::ReinstateTrain { train });
+    permit_passage(&mut world, 0, 1);
+    assert_eq!(run_move(&mut world, 0, 0..=1, 0..=2, u64::MAX), 2);
+    assert_eq!(count_passages(&world, 0), 1);
+}
+
+/// The area cannot tell which of its passages are older than the application's request.
+#[test]
+#[should_panic(expected = "the deregistration has deleted a later passage")]
+fn late_deregistration_spares_a_passage_of_the_next_journey() {
+    let mut world = start_line(&[0, 0, 1, 1]);
+    world.areas[1].dead_until_ms = u64::MAX;
+    run_move(&mut world, 0, 0..=1, [], 0);
+    permit_passage(&mut world, 1, 0);
+    world.areas[1].dead_until_ms = 0;
+    world.run_steps(2);
+    assert_eq!(
+        count_passages(&world, 1),
+        1,
+        "the deregistration has deleted a later passage"
+    );
+}
+
+#[test]
 fn restored_deregistration_releases_no_block() {
     let mut world = start_line(&[0, 0, 1, 1]);
     assert_eq!(run_move(&mut world, 0, 0..=1, 0..=3, u64::MAX), 3);

@@ -1,9 +1,9 @@
-//! Expected failures: a train that spans a border while one of its areas does not answer.
+//! A train that spans a border while one of its areas does not answer, or answers slowly.
 
 use vumara_authority::{BlockId, Command, Restriction, RestrictionId};
 
 use crate::scripts::{run_move, start_line};
-use crate::world::{LIFETIME_MS, World};
+use crate::world::{LIFETIME_MS, STEP_MS, World};
 
 /// Returns a line on which train 0 occupies block 1 in area 0 and block 2 in area 1.
 fn start_train_across_border() -> World {
@@ -49,12 +49,30 @@ fn count_permitted_after_reversal(is_area_dead: bool) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "the reversal out of the dead area is not permitted")]
 fn train_reverses_out_of_a_dead_area() {
     assert_eq!(count_permitted_after_reversal(false), 3);
-    assert_eq!(
-        count_permitted_after_reversal(true),
-        3,
-        "the reversal out of the dead area is not permitted"
-    );
+    assert_eq!(count_permitted_after_reversal(true), 3);
+}
+
+#[test]
+fn train_takes_a_stretch_over_areas_that_answer_slowly() {
+    for (latency_ms, period_ms) in [
+        (1_200, 2_500),
+        (1_400, 2_500),
+        (2_400, 2_500),
+        (1_500, 100),
+        (1_500, 1_000),
+    ] {
+        let mut world = start_line(&[0, 0, 1, 1]);
+        (world.areas.iter_mut()).for_each(|area| area.latency_ms = latency_ms);
+        let is_permitted = |_| {
+            world.send_move(0, &world.build_path(0..=4), 0b1001);
+            world.run_steps(period_ms / STEP_MS);
+            world.list_permitted_segments(0).len() == 4
+        };
+        assert!(
+            (0..10_000 / period_ms).any(is_permitted),
+            "latency_ms={latency_ms} period_ms={period_ms}"
+        );
+    }
 }

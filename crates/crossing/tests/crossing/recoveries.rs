@@ -11,6 +11,7 @@ use std::ops::Range;
 use vumara_authority::{Command, DispatcherId, RestrictionId};
 use vumara_layout::NetworkSegment;
 
+use crate::scripts::{run_move, start_line};
 use crate::world::{STEP_MS, World};
 
 const MARKS: u64 = 0b1100001;
@@ -152,4 +153,19 @@ fn recovery_at_any_step_of_a_crossing_doubles_no_grant_and_strands_no_block() {
             run_crossings(Some((area, recovery_step, lost_step_count)));
         }
     }
+}
+
+#[test]
+fn recovery_does_not_stop_a_restarted_train_by_a_block_whose_release_it_has_lost() {
+    let mut world = start_line(&[0, 1, 1]);
+    assert_eq!(run_move(&mut world, 0, 0..=1, 0..=3, u64::MAX), 3);
+    let snapshot = world.export_snapshot(0);
+    for _ in 0..2 {
+        assert_eq!(run_move(&mut world, 0, 1..=2, 1..=3, u64::MAX), 2);
+        world.restart_train(0);
+    }
+    assert_eq!(run_move(&mut world, 0, 1..=2, 1..=3, u64::MAX), 2);
+    world.recover_area(0, &snapshot);
+    assert_eq!(run_move(&mut world, 0, 1..=2, 1..=3, u64::MAX), 2);
+    assert_eq!(world.count_held_blocks(0), [0, 2]);
 }

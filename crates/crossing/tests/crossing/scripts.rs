@@ -150,6 +150,24 @@ fn stop_applies_beyond_the_border_and_after_a_restart() {
 }
 
 #[test]
+fn stop_stays_stored_until_the_train_has_the_answer_to_its_release() {
+    let mut world = start_line(&[0, 1, 1]);
+    assert_eq!(run_move(&mut world, 0, 0..=1, 0..=3, u64::MAX), 3);
+    world.send_command(0, &STOP_ALL);
+    assert_eq!(run_move(&mut world, 0, 1..=2, 0..=3, u64::MAX), 0);
+    world.send_command(0, &LIFT);
+    world.areas[0].dead_until_ms = u64::MAX;
+    assert_eq!(run_move(&mut world, 0, 1..=2, 1..=3, u64::MAX), 0);
+    let (path, unused) = (Vec::new(), Vec::new());
+    world.inject_request(0, 0, &Request::Release { path, unused });
+    assert_eq!(world.count_held_blocks(0), [0, 2]);
+    assert_eq!(
+        world.trains[0].planner.find_stop_to_store(AreaId(0)),
+        Some(true)
+    );
+}
+
+#[test]
 fn recall_in_one_area_prevents_an_extension_in_the_next() {
     let mut world = start_line(&[0, 0, 1]);
     assert_eq!(run_move(&mut world, 0, 0..=1, 0..=2, u64::MAX), 2);
@@ -345,4 +363,43 @@ fn stop_of_a_held_block_rules_out_an_extension_in_any_area() {
         assert_eq!(run_move(&mut world, 0, 0..=1, 0..=4, u64::MAX), 1);
         assert_eq!(world.count_held_blocks(0), [2, 0]);
     }
+}
+
+#[test]
+fn block_that_was_kept_for_a_stop_is_given_back_once_it_lies_beyond_a_gap() {
+    let mut world = start_line(&[0, 0, 1, 1]);
+    assert_eq!(run_move(&mut world, 0, 0..=1, 0..=4, u64::MAX), 4);
+    world.send_command(1, &STOP_ALL);
+    world.run_steps(2);
+    assert_eq!(run_move(&mut world, 0, 0..=1, 0..=1, u64::MAX), 0);
+    world.register(1, &world.build_path(1..=2));
+    assert_eq!(run_move(&mut world, 0, 0..=1, 0..=4, u64::MAX), 0);
+    assert_eq!(world.count_held_blocks(0), [1, 1]);
+    world.send_command(1, &LIFT);
+    assert_eq!(run_move(&mut world, 0, 0..=1, 0..=4, u64::MAX), 1);
+    assert_eq!(world.count_held_blocks(0), [1, 0]);
+}
+
+#[test]
+fn stopped_block_pauses_the_ticket_in_the_next_area_and_keeps_its_position() {
+    let mut world = start_line(&[0, 0, 1, 1]);
+    world.register(1, &world.build_path(2..=3));
+    assert_eq!(run_move(&mut world, 0, 0..=1, 0..=3, u64::MAX), 2);
+    let number = world.export_snapshot(1).tickets[0].number;
+    let (id, blocks) = (RestrictionId(0), vec![BlockId(1)]);
+    let restriction = Restriction::StopBlocks { blocks };
+    world.send_command(0, &Command::Impose { id, restriction });
+    world.run_steps(3);
+    run_move(&mut world, 1, 2..=3, 2..=4, u64::MAX);
+    run_move(&mut world, 1, 3..=4, 3..=4, u64::MAX);
+    assert_eq!(run_move(&mut world, 0, 0..=1, 0..=3, u64::MAX), 1);
+    let tickets = world.export_snapshot(1).tickets.into_iter();
+    let tickets = tickets.filter(|it| it.train == TrainId(0));
+    assert!(
+        tickets
+            .map(|it| (it.number, it.is_paused))
+            .eq([(number, true)])
+    );
+    world.send_command(0, &LIFT);
+    assert_eq!(run_move(&mut world, 0, 0..=1, 0..=3, u64::MAX), 3);
 }

@@ -10,10 +10,11 @@ use vumara_layout::NetworkSegment;
 use crate::world::{Block, STEP_MS, World};
 
 const SHARED_BLOCK_COUNT: usize = 4;
-const OWN_BLOCK_COUNT: usize = 4;
+const OWN_BLOCK_COUNT: usize = 3;
 const TRAIN_COUNT: usize = 6;
 const DURATION_MS: u64 = 600_000;
 const PERIOD_MS: u64 = 2_000;
+const MAX_WAIT_MS: u64 = 150_000;
 
 #[derive(Clone, Copy)]
 struct Options {
@@ -31,6 +32,8 @@ struct Journey {
     next_request_ms: u64,
     next_advance_ms: u64,
     advanced_at_ms: u64,
+    /// The time since then in which no area was dead.
+    wait_ms: u64,
 }
 
 #[derive(Debug, Default)]
@@ -82,6 +85,7 @@ fn generate_railway(random: &mut ChaCha8Rng, options: Options) -> (World, Vec<Jo
                 next_request_ms: 0,
                 next_advance_ms: 0,
                 advanced_at_ms: world.time_ms,
+                wait_ms: 0,
             }
         });
     let journeys = journeys.collect();
@@ -120,6 +124,7 @@ fn run_traffic(seed: u64, options: Options) -> Totals {
                 }
             }
         }
+        let is_outage = world.areas.iter().any(|it| time_ms < it.dead_until_ms);
         let mut used_blocks = Vec::new();
         for (train, journey) in journeys.iter_mut().enumerate() {
             let permitted = world.list_permitted_segments(train);
@@ -130,7 +135,9 @@ fn run_traffic(seed: u64, options: Options) -> Totals {
             {
                 assert!(journey.ring.contains(&(*last, true)), "seed={seed}");
             }
-            totals.max_wait_ms = totals.max_wait_ms.max(time_ms - journey.advanced_at_ms);
+            journey.wait_ms += STEP_MS * u64::from(!is_outage);
+            assert!(journey.wait_ms < MAX_WAIT_MS, "seed={seed} train={train}");
+            totals.max_wait_ms = totals.max_wait_ms.max(journey.wait_ms);
             let mut beyond_front = permitted.iter().skip_while(|it| occupied.contains(it));
             if time_ms >= journey.next_advance_ms {
                 if occupied.len() > 1 {
@@ -140,7 +147,7 @@ fn run_traffic(seed: u64, options: Options) -> Totals {
                 } else if let Some(&next) = beyond_front.next() {
                     occupied.push(next);
                     journey.next_advance_ms = time_ms + random.random_range(0..2_000);
-                    journey.advanced_at_ms = time_ms;
+                    (journey.advanced_at_ms, journey.wait_ms) = (time_ms, 0);
                     totals.advance_count += 1;
                 }
             }
@@ -158,7 +165,7 @@ fn run_traffic(seed: u64, options: Options) -> Totals {
     }
     for (train, journey) in journeys.iter().enumerate() {
         assert!(
-            world.time_ms - journey.advanced_at_ms < 4 * CLAIM_DURATION_MS,
+            world.time_ms - journey.advanced_at_ms < MAX_WAIT_MS,
             "seed={seed}"
         );
         world.send_move(train, &[], 0);
@@ -208,8 +215,7 @@ fn opposing_trains_neither_deadlock_nor_starve() {
 
 #[test]
 fn chains_of_waiting_trains_neither_deadlock_nor_starve() {
-    // A cycle through two areas ends when a claim expires. A train can meet two, of 1 and 2 durations.
-    compare_traffic(true, 4 * CLAIM_DURATION_MS);
+    compare_traffic(true, MAX_WAIT_MS);
 }
 
 #[test]
@@ -219,14 +225,15 @@ fn traffic_resumes_after_restarts_and_outages() {
     }
 }
 
-/// A known issue: see "When a part claims" in `journal/crossing.md`.
+/// Earlier policies starved a train on these railways: see `journal/crossing.md`.
 #[test]
-#[should_panic(expected = "seed=144")]
 fn train_whose_stretch_returns_to_an_area_does_not_starve() {
     let options = Options {
         area_count: 3,
         has_chains: true,
         has_faults: false,
     };
-    run_traffic(144, options);
+    for seed in [111, 117, 144, 209, 340, 360, 573, 574, 654, 830, 2_230] {
+        run_traffic(seed, options);
+    }
 }

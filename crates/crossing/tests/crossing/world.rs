@@ -22,6 +22,8 @@ pub struct Area {
     blocks: Vec<usize>,
     /// It neither executes nor answers before this time.
     pub dead_until_ms: u64,
+    /// It executes a request only this long after it was sent.
+    pub latency_ms: u64,
     reported_states: Vec<SensorState>,
     has_released: bool,
 }
@@ -31,6 +33,8 @@ pub struct Area {
 pub struct Session {
     /// `None` is an open.
     unsent: Option<Option<Request>>,
+    /// For how long `unsent` has waited.
+    age_ms: u64,
     /// The request that follows the open.
     deferred: Option<Request>,
     unread: Option<TrainReply>,
@@ -64,7 +68,7 @@ impl Train {
     fn send_requests(&mut self, requests: Vec<(AreaId, Request)>) {
         for (area, request) in requests {
             let session = &mut self.sessions[area.index()];
-            session.last_request = Some(request.clone());
+            (session.last_request, session.age_ms) = (Some(request.clone()), 0);
             match session.unsent {
                 Some(None) if session.reply.is_some() => session.deferred = Some(request),
                 _ => (session.unsent, session.unread) = (Some(Some(request)), None),
@@ -137,6 +141,7 @@ impl World {
             configuration,
             blocks: own_blocks,
             dead_until_ms: 0,
+            latency_ms: 0,
             reported_states: Vec::new(),
             has_released: false,
         });
@@ -147,10 +152,15 @@ impl World {
             unsent: Some(None),
             ..Session::default()
         };
+        let areas = (0..)
+            .zip(&self.areas)
+            .map(|(index, it)| vumara_layout::Area {
+                name: format!("area-{index}"),
+                cluster_id: [index; 16],
+                layout: it.configuration.layout.clone(),
+            });
         Train {
-            planner: Planner::new(&Vec::from_iter(
-                (0..self.areas.len()).map(|it| [it as u8; 16]),
-            )),
+            planner: Planner::new(&Vec::from_iter(areas)),
             sessions: vec![opening; self.areas.len()],
             occupied: Vec::new(),
             requested_at_ms: 0,
@@ -316,6 +326,7 @@ impl World {
             1000 * self.time_ms,
             &train.occupied,
             find_permission,
+            |_| true,
         );
         (blocks.iter().map(|it| (it.area, it.held.segment).into())).collect()
     }
@@ -398,6 +409,10 @@ impl World {
                 TrainId(index as u32),
                 &mut self.trains[index].sessions[area_index],
             );
+            session.age_ms += STEP_MS;
+            if session.age_ms < area.latency_ms {
+                continue;
+            }
             session.unread = match session.unsent.take() {
                 None => continue,
                 Some(None) => {

@@ -145,8 +145,11 @@ impl KnownState<'_> {
     ) -> bool {
         self.tickets.is_unknown
             || self.tickets.iter_of_train(train, position).any(|ticket| {
-                ticket.get_entries().contains(&block)
-                    && (self.holdings.iter_certain_holders(block, position))
+                // The request may add the entry itself, which is then overtaken.
+                !ticket.is_answered
+                    || !ticket.get_entries().contains(&block)
+                    || ticket.may_be_widened
+                    || (self.holdings.iter_certain_holders(block, position))
                         .all(|holding| holding.window.from > ticket.issue.from)
             })
     }

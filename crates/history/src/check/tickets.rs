@@ -19,6 +19,8 @@ pub(super) struct Ticket {
     pub is_answered: bool,
     /// It was left by a `Wait`, so it delays nobody.
     pub is_paused: bool,
+    /// A `Claim` or `Wait` may have added entries to it, which count as overtaken.
+    pub may_be_widened: bool,
     /// The positions at which its number may have been issued.
     pub issue: Window,
     certain_until: Position,
@@ -113,7 +115,19 @@ impl TicketSearch<'_> {
             let is_unknown = (step.reply.as_ref()).is_none_or(|it| {
                 matches!(it.outcome.get_obstruction(), Some((_, Obstacle::Unknown)))
             });
-            let mut issue = step.window;
+            let (mut issue, mut may_be_widened) = (step.window, false);
+            if may_continue && let Some((blocks, count)) = &entries {
+                let is_queueing = step.request.as_ref().is_some_and(paths::is_queueing);
+                may_be_widened = tickets[open_index..]
+                    .iter()
+                    .map(|it| &it.value)
+                    .any(|previous| {
+                        let is_new = |block| !previous.get_entries().contains(block);
+                        previous.may_be_widened
+                            || is_queueing
+                                && (!previous.is_answered || blocks[*count..].iter().any(is_new))
+                    });
+            }
             if let Some(previous) = tickets[open_index..].last().filter(|_| may_continue) {
                 let previous = &previous.value;
                 issue.from = previous.issue.from;
@@ -153,6 +167,7 @@ impl TicketSearch<'_> {
                     held_count,
                     is_answered: length.is_some(),
                     is_paused: matches!(step.request, Some(Request::Wait { .. })),
+                    may_be_widened,
                     issue,
                     certain_until: match is_unknown {
                         true => Position::START,

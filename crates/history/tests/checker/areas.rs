@@ -164,6 +164,18 @@ fn train_behind_an_earlier_holder_is_not_due() {
 }
 
 #[test]
+fn train_that_widens_its_claim_may_be_due_behind_an_earlier_holder_but_not_ready() {
+    assert_detected(Promise::Durability, "which train=0 has held", |script| {
+        script.execute_move(EASTBOUND_TRAIN, 5);
+        request_block_4(script, WESTBOUND_TRAIN, |path, _| create_claim(path, 0b10));
+        for _ in 0..3 {
+            request_block_4(script, WESTBOUND_TRAIN, create_claim);
+        }
+        alter_end(script, AuthorityEnd::Ready);
+    });
+}
+
+#[test]
 fn gap_is_accepted_only_between_borders_and_in_no_move() {
     let requests = [
         Request::Move {
