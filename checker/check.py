@@ -79,6 +79,8 @@ def check_order(
     holdings.check_exclusion()
     holdings.check_passages()
     holdings.check_recalls(detections)
+    for recall in holdings.list_unordered_recalls():
+        switches.add_recall(*recall)
     holdings.check_obstacles(detections)
     for operation in operations:
         if operation.kind != Kind.COMMAND and operation.device in header.controller_blocks:

@@ -56,7 +56,8 @@ class Holdings:
         # A move, a block that it certainly added, and the lowest rank that the block can have had.
         self.grants: list[tuple[Operation, int, int]] = []
         # A move, and the block that it recalled.
-        self.recalls: list[tuple[Operation, int]] = []
+        # Each with the reply's entry for the block, if it has one.
+        self.recalls: list[tuple[Operation, int, Variant | None]] = []
         # A move, a block that it retained without a recall, and the blocks that must not be clear
         # if a yield order names it, or None if the train has not run into it.
         self.retentions: list[tuple[Operation, int, list[int] | None]] = []
@@ -104,11 +105,15 @@ class Holdings:
             for each in entered_blocks or ():
                 at_batch_time = operation._replace(reference_height=0)
                 detections.add_claim(at_batch_time, each, 1 << OCCUPIED | 1 << UNKNOWN)
-        for operation, block in self.recalls:
-            train = self.effects.header.get_index(operation.device)
-            if not self.yield_orders.find_orders(train, block, operation.earliest):
-                message = f"no yield order explains the recall of block={block}"
-                self.report.add_violation("justification", f"{operation.describe()}: {message}")
+
+    def list_unordered_recalls(self) -> list[tuple[Operation, int, Variant | None]]:
+        """Follows `check_recalls`. Returns the recalls that no yield order explains."""
+        get_index, find_orders = self.effects.header.get_index, self.yield_orders.find_orders
+        return [
+            (operation, block, held_block)
+            for operation, block, held_block in self.recalls
+            if not find_orders(get_index(operation.device), block, operation.earliest)
+        ]
 
     def check_exclusion(self) -> None:
         for block, holdings in self.certain.items():

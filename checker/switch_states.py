@@ -52,6 +52,14 @@ def contradicts_clamp(detections: tuple[Variant, ...], clamp: tuple[int, int]) -
     return bool(detection[0] == "Position" and detection[1] != clamp[1])
 
 
+def is_misaligned(state: SwitchState, needed: Positions) -> bool:
+    """Applies rule 32 to a clear block, if its observation exists."""
+    if state.command is not None or state.observation is None:
+        return False
+    detections = state.observation.detections
+    return any(contradicts_clamp(detections, it) for it in state.list_free_positions(needed))
+
+
 def is_proven(
     state: SwitchState, needed: Positions, switch_count: int, exists: bool, is_fresh: bool
 ) -> bool:

@@ -43,6 +43,7 @@ from .switch_states import (
     clear_positions,
     contradicts_clamp,
     follow_events,
+    is_misaligned,
     is_proven,
     move_switch,
     recover_state,
@@ -180,6 +181,22 @@ class SwitchChecker:
             "rules",
             f"has {segment=} with an unconfirmed stop",
             lambda state: True in self.list_proofs(state, segment, operation, True),
+        )
+
+    def add_recall(self, operation: Operation, block: int, held_block: Variant | None) -> None:
+        """Adds a recall that no yield order explains, so `block` must be misaligned (rule 32)."""
+        if not held_block or not self.header.is_controlled(block, operation.earliest >> RANK_BITS):
+            message = f"no yield order explains the recall of {block=}"
+            self.report.add_violation("justification", f"{operation.describe()}: {message}")
+            return
+        needed = self.header.switch_positions.get(held_block[0], ())
+        self.detections.add_claim(operation._replace(reference_height=0), block, 1 << CLEAR)
+        self.add_claim(
+            operation,
+            block,
+            "justification",
+            "is recalled without a yield order",
+            lambda state: is_misaligned(state, needed),
         )
 
     def is_held(self, block: int, operation: Operation) -> bool | None:

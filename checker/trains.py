@@ -340,8 +340,9 @@ class TrainChecker:
     ) -> None:
         """`counts` are the numbers of segments that the train may have retained."""
         self.holdings.tickets.end_tickets(self.train, operation.earliest)
-        self.holdings.recalls.append((operation, block))
         blocks = [self.header.segment_blocks[each[0]] for each in authority]
+        held_block = dict(zip(blocks, authority, strict=True)).get(block)
+        self.holdings.recalls.append((operation, block, held_block))
         if len(blocks) not in counts or block not in blocks:
             self.add_violation("rules", operation, f"{blocks=} do not fit a recall")
         elif (index := blocks.index(block)) == 0:

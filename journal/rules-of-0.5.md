@@ -13,7 +13,8 @@ A running cluster is upgraded before its clients. So every input of 0.4.0 keeps 
 
 ## Left as it was
 
-- **No command in a held block**, after a jam or the deletion of a clamp. See [switch-rules](switch-rules.md).
+[Stuck trains](stuck-trains.md) has the later attempts.
+
 - **The controller's limit of 1 s.** It bounds how late a movement begins after the `Clear` that allowed it. It binds only while the service misses its own deadline.
 - **Fences on blocks that are added after a recovery.** A cut-off epoch may have added the same block, at any later time. No rule can see that it has stopped.
 - **The queue's timeouts.** A longer life of a ticket lets a silent train delay others for longer, and a shorter claim lets a long route starve.

@@ -29,7 +29,7 @@ Each implementer read the rules for a counterexample. The first five cases chang
 | A recovery with lost answers deletes clamps that are still in place. | `recover` lists them, so that dispatchers repeat them under the hold. |
 | A clamped switch that reports `Trailed` counts as proven. | None. A trailed switch is the usual reason for a clamp. |
 | A train that restarts before its switch has moved waits for the withholding. | A block whose command has positions is not withheld. |
-| A jam, or the deletion of a clamp, gets no new command while the block is held. | None. An automatic retry could move a switch on which staff work, and only the train's release proves that it relies on no earlier proof. A recall obtains that release. |
+| A jam, or the deletion of a clamp, gets no new command while the block is held. | None. An automatic retry could move a switch on which staff work, and only the train's release proves that it relies on no earlier proof. A recall obtains that release, and [now follows by itself](stuck-trains.md#a-switch-in-a-held-block). |
 
 A reading of the device layer found one more. Controllers have dispatchers' identifiers, and rule 14 counted them, so a single dispatcher could never have lifted a recovery's stop.
 

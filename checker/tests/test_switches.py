@@ -227,10 +227,23 @@ def meet_clamp(it: HistoryBuilder) -> None:
     it.request_move(0, [0, 1], encode_reply(CLAMP_OBSTRUCTION, FIRST))
 
 
+def meet_recall(it: HistoryBuilder) -> None:
+    outcome = encode_obstruction(1, b"\x00" + encode_u32(2**32 - 1))
+    held = encode_held_block(1, CLEAR, is_stopped=True)
+    it.request_move(0, [0, 1], encode_reply(outcome, FIRST, held))
+
+
 # The state, further steps, a correct last step, a defective one, and the promises that it breaks.
 CASES: dict[str, tuple[Callable[[], HistoryBuilder], Script, Script, Script, str]] = {
     "wrong position": (build_idle, do_nothing, answer_move(True), answer_move(False), "rules"),
     "proven": (build_proven, do_nothing, answer_move(False), answer_move(True), "justification"),
+    "recall of a jammed switch": (
+        build_moving, answer_report(UNDETECTED, IDLE, executed_number=5),
+        join_scripts(answer_report(WRONG, IDLE), meet_recall), meet_recall, "justification",
+    ),
+    "recall during a command": (
+        build_moving, do_nothing, answer_move(True), meet_recall, "justification",
+    ),
     "started control": (build_started, do_nothing, answer_move(True), answer_move(False), "rules"),
     "added controller": (
         build_started, answer_report(RIGHT, IDLE, device=ADDED_CONTROLLER),

@@ -261,3 +261,19 @@ def test_obligations_hold_under_random_delays_replays_and_2_liars(controller, cl
             assert command.serial.number > taken_numbers[-1]
             taken_numbers.append(command.serial.number)
     assert len(taken_numbers) > 10
+
+
+@pytest.mark.parametrize("has_command", [True, False])
+def test_chattering_detection_does_not_supersede_every_answer(controller, has_command):
+    undetected = (Position(0), Undetected())
+    controller.report_detections(undetected)
+    assert controller.poll_transmission() is not None
+    for detections in (NORMAL, undetected, NORMAL):
+        controller.report_detections(detections)
+        assert controller.poll_transmission() is None
+    if not has_command:
+        certify_input(controller, IDLE, height=11)
+        assert controller.poll_transmission() is not None
+        assert get_report(controller).detections == NORMAL
+    certify_input(controller, encode_execute(create_command(5)), height=12)
+    assert controller.take_command() == create_command(5)

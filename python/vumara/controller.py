@@ -55,6 +55,15 @@ class _Observation:
     def has_same_contents(self, other: "_Observation") -> bool:
         return (self.detections, self.executed_serial) == (other.detections, other.executed_serial)
 
+    def understates(self, other: "_Observation") -> bool:
+        """Return whether it differs from `other` only by `Undetected` in place of positions."""
+        if len(self.detections) != len(other.detections):
+            return False
+        return self.executed_serial == other.executed_serial and all(
+            own == later or (own == Undetected() and isinstance(later, Position))
+            for own, later in zip(self.detections, other.detections, strict=True)
+        )
+
 
 @dataclass(frozen=True)
 class _Offer:
@@ -93,13 +102,16 @@ class Controller(Device):
         self._reported: _Observation | None = None
         # The `observation_height` of the newest report that was sent.
         self._reported_height = 0
+        # Whether it has superseded an unanswered one, from which it differs only by lost positions.
+        self._may_chatter = False
         super().__init__(context, keys)
 
     def report_detections(self, detections: Iterable[SwitchDetection]) -> None:
         """Record the present detection of each switch, in the layout's order.
 
         Call this on each change, and several times per report interval. A change is sent at once,
-        and otherwise one report per interval. Trains stop if the calls do. The switches of
+        and otherwise one report per interval. Only the position that a chattering switch regains
+        waits for the last answer. Trains stop if the calls do. The switches of
         `running_command` are reported in no position, since they may unlock at any time. Pass
         `Undetected` for any other switch whose machine is running, as for an earlier process's
         command. A call while a session opens is ignored.
@@ -172,8 +184,12 @@ class Controller(Device):
 
     def _is_due(self, observation: _Observation) -> bool:
         reported = self._reported
-        if reported is None or not observation.has_same_contents(reported):
+        if reported is None:
             return True
+        if not observation.has_same_contents(reported):
+            # A chattering detection would otherwise supersede every answer that has a command.
+            may_wait = self._may_chatter and reported.understates(observation)
+            return not (may_wait and self._may_obtain_command())
         is_awaited = self.pending is not None and (
             self._is_current(reported)
             or self._clock() < self.pending.first_sent_ms + COMMAND_LIFETIME_MS
@@ -181,12 +197,23 @@ class Controller(Device):
         age_ms = observation.observed_ms - reported.observed_ms
         return age_ms >= self.cluster.report_interval_ms and not is_awaited and not self._offer
 
+    def _may_obtain_command(self) -> bool:
+        if self.pending:
+            return self._clock() < self.pending.first_sent_ms + COMMAND_LIFETIME_MS
+        return self._offer is not None and self._clock() < self._offer.expires_ms
+
     def _send_observation(self) -> None:
         if self._observation and self._is_due(self._observation):
             self._submit_observation(self._observation)
 
     def _submit_observation(self, observation: _Observation) -> None:
         """Supersede the newest report, and with it the command in its answer."""
+        superseded = self._reported if self.pending else None
+        self._may_chatter = (
+            superseded is not None
+            and not observation.has_same_contents(superseded)
+            and observation.understates(superseded)
+        )
         self._reported, self._offer = observation, None
         self._submit_input(b"")
 
@@ -198,7 +225,8 @@ class Controller(Device):
         if self._offer:
             is_outdated = now_ms >= self._offer.expires_ms
         else:
-            is_outdated = self._notified.height > self._reported_height
+            is_unsent = not (self._reported and observation.has_same_contents(self._reported))
+            is_outdated = is_unsent or self._notified.height > self._reported_height
         if is_outdated and self._repetition_limit.claim_repetition(now_ms):
             self._submit_observation(observation)
 

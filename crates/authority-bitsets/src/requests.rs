@@ -6,7 +6,7 @@ use crate::planes::Plane;
 use crate::{BitsetAuthority, PathBlocks};
 use vumara_authority::{
     AuthorityEnd, BlockId, CLAMP_SPEED_KMH, HeldBlock, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH,
-    Outcome, Request, RequestRefusal, SegmentId, TrainId, TrainReply, TrainStatus,
+    Obstacle, Outcome, Request, RequestRefusal, SegmentId, TrainId, TrainReply, TrainStatus,
 };
 
 /// Refuses with the lowest index in `failures`, if there is one.
@@ -63,7 +63,14 @@ impl BitsetAuthority {
         let retained_count = self.count_retained(train, path, &blocks, is_entering)?;
         let (retained, ahead) = blocks.split_at(retained_count);
         self.release_blocks(train, retained, request.get_unused_segments());
-        let recall = self.apply_yield_order(train, retained);
+        let recalled_block = self.apply_yield_order(train, retained).or_else(|| {
+            find_lowest(self.gather_misaligned(path, retained))
+                .map(|index| retained[usize::from(index)])
+        });
+        let obstacle = Obstacle::Held {
+            holder: TrainId::RECALL,
+        };
+        let recall = recalled_block.map(|block| AuthorityEnd::Obstructed { block, obstacle });
         let (granted_count, end) = if recall.is_some() || ahead.is_empty() {
             self.tickets.remove(train, &mut self.planes);
             (0, recall.unwrap_or(AuthorityEnd::PathEnd))

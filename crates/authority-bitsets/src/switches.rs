@@ -281,6 +281,23 @@ impl BitsetAuthority {
         }
     }
 
+    /// The mask of the misaligned ones among `blocks`, in which a train retains `segments` (rule 32).
+    pub(crate) fn gather_misaligned(&self, segments: &[SegmentId], blocks: &[BlockId]) -> u64 {
+        let oldest_ms = self.compute_oldest_fresh_date(self.time_ms);
+        filter_bits(self.gather_controlled(blocks), |index| {
+            let state = self.get_switches(blocks[index]);
+            let link_mask = 1u64.unbounded_shl(segments[index].0 / 2 - state.first_link);
+            let is_contradicted = |detections| {
+                let needed = (self.configuration.layout).segment_switch_positions(segments[index]);
+                (state.iter_free(needed)).any(|it| shows_other_position(detections, it))
+            };
+            state.shown_links & link_mask == 0
+                && state.command.is_none()
+                && state.get_detections(oldest_ms).is_some_and(is_contradicted)
+                && self.is_clear_at_batch_time(blocks[index])
+        })
+    }
+
     /// Rule 32, for `blocks` that are released or that a registration takes.
     pub(crate) fn cancel_switch_movements(&mut self, blocks: &[BlockId]) {
         for index in iter_bits(self.gather_controlled(blocks)) {

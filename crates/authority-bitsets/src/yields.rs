@@ -5,9 +5,7 @@ use crate::mask::has_bit;
 use crate::refusals::require;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use vumara_authority::{
-    AuthorityEnd, BlockId, CommandRefusal as Refusal, Obstacle, TrainId, TrainStatus, YieldOrder,
-};
+use vumara_authority::{BlockId, CommandRefusal as Refusal, TrainId, TrainStatus, YieldOrder};
 
 #[derive(Clone, Default)]
 pub(crate) struct YieldOrders {
@@ -71,12 +69,12 @@ impl BitsetAuthority {
         )
     }
 
-    /// Returns the recall of a `Move` that keeps the blocks `retained`, if it gets one.
+    /// Returns the block that the order of `train` recalls from a `Move` that keeps the blocks `retained`.
     pub(crate) fn apply_yield_order(
         &mut self,
         train: TrainId,
         retained: &[BlockId],
-    ) -> Option<AuthorityEnd> {
+    ) -> Option<BlockId> {
         let block = self.yield_orders.find_order(train)?.block;
         let index = retained.iter().position(|other| *other == block)?;
         let detection = self.detect_blocks(retained, self.time_ms);
@@ -86,10 +84,7 @@ impl BitsetAuthority {
             self.yield_orders.remove(train);
             return None;
         }
-        let obstacle = Obstacle::Held {
-            holder: TrainId::RECALL,
-        };
-        Some(AuthorityEnd::Obstructed { block, obstacle })
+        Some(block)
     }
 
     /// Deletes the ticket of `train`, and every yield order that names it.

@@ -72,6 +72,25 @@ impl<'a> AcceptedMove<'a> {
         }
     }
 
+    /// Returns the retained block that the train's yield order names, or else the first misaligned one.
+    fn find_recalled_block(&self, state: &State) -> Option<BlockId> {
+        if let Some(order) = state.trains.get_record(self.train).yield_order
+            && state.trains.holds_block(self.train, order.block)
+        {
+            return Some(order.block);
+        }
+        let retained = &self.path[..self.retained_count];
+        (retained
+            .iter()
+            .take_while(|_| state.configuration.controls_switches))
+        .find_map(|&segment| {
+            let block = state.configuration.layout.segment_block(segment);
+            let view = state.switches.find_controlled_segment(block, segment)?;
+            (view.has_wrong_position(state.time_ms) && state.sensors.is_clear(block, state.time_ms))
+                .then_some(block)
+        })
+    }
+
     pub fn plan_extension(&self, state: &State, judged_at_ms: u64) -> Extension<'a> {
         let Self {
             train,
@@ -88,16 +107,11 @@ impl<'a> AcceptedMove<'a> {
             claimants: Claimants::new(),
             ticket_update: TicketUpdate::Delete,
         };
-        if let Some(order) = state.trains.get_record(train).yield_order
-            && state.trains.holds_block(train, order.block)
-        {
+        if let Some(block) = self.find_recalled_block(state) {
             let obstacle = Obstacle::Held {
                 holder: TrainId::RECALL,
             };
-            extension.end = AuthorityEnd::Obstructed {
-                block: order.block,
-                obstacle,
-            };
+            extension.end = AuthorityEnd::Obstructed { block, obstacle };
             return extension;
         }
         let Some(&first_segment) = path.get(retained_count) else {

@@ -81,6 +81,19 @@ impl SegmentView<'_> {
                 || (record.command.is_none() && self.shows_free_positions(judged_at_ms)))
     }
 
+    /// Tests whether a switch that is neither clamped nor commanded is detected in the wrong position.
+    pub fn has_wrong_position(&self, time_ms: u64) -> bool {
+        let detections = (self.find_detections(time_ms)).filter(|_| self.record.command.is_none());
+        detections.is_some_and(|detections| {
+            (self.iter_free_positions()).any(|needed| {
+                match detections[usize::from(needed.switch_index)] {
+                    SwitchDetection::Position(index) => index != needed.position_index,
+                    _ => false,
+                }
+            })
+        })
+    }
+
     /// Returns the positions of the command that taking the segment issues, if any (rule 32).
     fn plan_command(&self, judged_at_ms: u64) -> Option<Vec<SwitchPosition>> {
         let is_redundant = match &self.record.command {

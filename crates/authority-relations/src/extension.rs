@@ -62,7 +62,12 @@ impl Database {
         judged_at_ms: u64,
     ) -> AuthorityEnd {
         let (retained, tuples) = requested.split_at(self.holds.select(train).len());
-        let recall = self.apply_yield_order(train, retained);
+        let obstacle = Obstacle::Held {
+            holder: TrainId::RECALL,
+        };
+        let recall = (self.apply_yield_order(train, retained))
+            .or_else(|| self.select_misaligned_blocks(retained).next())
+            .map(|block| AuthorityEnd::Obstructed { block, obstacle });
         if recall.is_some() || tuples.is_empty() {
             self.tickets.delete(train, &self.configuration.layout);
             return recall.unwrap_or(AuthorityEnd::PathEnd);
@@ -193,12 +198,8 @@ impl Database {
         obstacle == Obstacle::Unknown && self.is_clear(block)
     }
 
-    /// Joins the yield order of `train` with `retained`, and returns the recall if there is one.
-    fn apply_yield_order(
-        &mut self,
-        train: TrainId,
-        retained: &[PathTuple],
-    ) -> Option<AuthorityEnd> {
+    /// Joins the yield order of `train` with `retained`, and returns the recalled block if there is one.
+    fn apply_yield_order(&mut self, train: TrainId, retained: &[PathTuple]) -> Option<BlockId> {
         let block = self.yields.get(train)?.block;
         let index = retained.iter().find(|tuple| tuple.block == block)?.index;
         let is_outside = (retained.iter())
@@ -211,10 +212,7 @@ impl Database {
             self.yields.delete(train);
             return None;
         }
-        let obstacle = Obstacle::Held {
-            holder: TrainId::RECALL,
-        };
-        Some(AuthorityEnd::Obstructed { block, obstacle })
+        Some(block)
     }
 
     /// Renews the ticket of `train` with the entries `awaited`, or issues one if it has none.

@@ -157,6 +157,30 @@ impl Database {
         })
     }
 
+    /// The semi-join of `retained` with the observations that contradict a free position (rule 32).
+    pub fn select_misaligned_blocks(
+        &self,
+        retained: &[PathTuple],
+    ) -> impl Iterator<Item = BlockId> {
+        let is_contradicted = |tuple: &&PathTuple| {
+            (self.select_switch_detections(tuple.block, self.time_ms)).is_some_and(|detections| {
+                (self.select_free_positions(tuple.segment, tuple.block)).any(|position| {
+                    !is_detected(detections, position)
+                        && matches!(
+                            get_detection(detections, position),
+                            Some(SwitchDetection::Position(_))
+                        )
+                })
+            })
+        };
+        (retained
+            .iter()
+            .filter(|tuple| self.is_controlled(tuple.block)))
+        .filter(is_contradicted)
+        .map(|tuple| tuple.block)
+        .filter(|&block| self.switches.commands.get(block).is_none() && self.is_clear(block))
+    }
+
     /// Rule 32, after an extension has taken `segment`, which is in `block`.
     pub fn command_extended_block(
         &mut self,

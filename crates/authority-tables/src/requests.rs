@@ -110,20 +110,25 @@ impl Tables {
             self.retain_path(train, &held_path, &path[..retained_count], unused);
         }
 
+        let mut recalled_block = None;
         if let Some(order) = self.yield_orders.get_order(train)
             && self.trains.is_in_path(train, order.block)
         {
             if self.has_run_into(train, order.block, &blocks[..retained_count]) {
                 self.yield_orders.delete_order(train);
             } else {
-                self.tickets.remove_ticket(train);
-                return Ok(AuthorityEnd::Obstructed {
-                    block: order.block,
-                    obstacle: Obstacle::Held {
-                        holder: TrainId::RECALL,
-                    },
-                });
+                recalled_block = Some(order.block);
             }
+        }
+        if let Some(block) =
+            recalled_block.or_else(|| self.find_misaligned_block(&path[..retained_count], &blocks))
+        {
+            self.tickets.remove_ticket(train);
+            let holder = TrainId::RECALL;
+            return Ok(AuthorityEnd::Obstructed {
+                block,
+                obstacle: Obstacle::Held { holder },
+            });
         }
         if retained_count == path.len() {
             self.tickets.remove_ticket(train);

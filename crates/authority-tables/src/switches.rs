@@ -155,6 +155,29 @@ impl Tables {
         })
     }
 
+    /// Returns the first of `blocks` whose segment in `segments` is misaligned (rule 32).
+    pub(crate) fn find_misaligned_block(
+        &self,
+        segments: &[SegmentId],
+        blocks: &[BlockId],
+    ) -> Option<BlockId> {
+        for (&segment, &block) in segments.iter().zip(blocks) {
+            if self.switches.is_controlled(block)
+                && let Some(record) = self.switches.get_record(block)
+                && record.command.is_none()
+                && let Some(observation) = self.switches.get_observation(record, self.batch_time_ms)
+                && self.list_free_positions(record, segment).any(|needed| {
+                    matches!(observation.detections[usize::from(needed.switch_index)],
+                        SwitchDetection::Position(index) if index != needed.position_index)
+                })
+                && self.blocks.get_detection(block, self.batch_time_ms) == Detection::Clear
+            {
+                return Some(block);
+            }
+        }
+        None
+    }
+
     /// Whether `segment`, in the controlled block of `record`, is proven at `judged_at_ms`.
     fn is_proven(&self, record: &SwitchRecord, segment: SegmentId, judged_at_ms: u64) -> bool {
         if !record.clamps.is_empty() {

@@ -324,6 +324,11 @@ impl Configurations {
         self.log.proposals.remove(&dispatcher);
     }
 
+    /// Deletes the proposals that have expired at the logical time `time_ms`.
+    pub fn delete_expired_proposals(&mut self, time_ms: u64) {
+        (self.log.proposals).retain(|_, proposal| proposal.expires_at_ms >= time_ms);
+    }
+
     /// Records the owners' clocks in `batch`, whose logical time is `time_ms`. If it has any, returns
     /// the lowest date that is not older than `window_ms - margin_ms` in real time. Call it before the batch's inputs.
     pub fn begin_batch(
@@ -410,8 +415,8 @@ impl Configurations {
         offset: u32,
         part: &[u8],
     ) -> Result<&Proposal, ChangeRefusal> {
+        self.delete_expired_proposals(context.time_ms);
         let proposals = &mut self.log.proposals;
-        proposals.retain(|_, proposal| proposal.expires_at_ms >= context.time_ms);
         let own = proposals.get(&context.dispatcher);
         let is_continued =
             |it: &Proposal| (it.byte_count, it.bytes.len()) == (byte_count, offset as usize);

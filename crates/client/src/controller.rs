@@ -35,8 +35,12 @@ pub(crate) struct Controller {
     observation: Option<Observation>,
     /// [`Event::DetectionRequested`] has had no response yet.
     is_detection_requested: bool,
-    /// The newest input has a stale height, which its answer can replace.
+    /// The newest input lacks a regained position, or has a stale height, which its answer can replace.
     is_repeat_due: bool,
+    /// That of the newest input.
+    sent_report: Option<SwitchReport>,
+    /// It has superseded an unanswered one, from which it differs only by lost positions.
+    may_chatter: bool,
     ready_command: Option<ReadyCommand>,
     /// That of the last command that the application has taken, in any session or epoch.
     begun_serial: Option<Serial>,
@@ -52,6 +56,8 @@ impl Controller {
             observation: None,
             is_detection_requested: false,
             is_repeat_due: false,
+            sent_report: None,
+            may_chatter: false,
             ready_command: None,
             begun_serial: None,
         }
@@ -90,12 +96,16 @@ impl Controller {
             executed_serial: self.begun_serial.filter(|_| !is_moving),
         };
         let is_unchanged = (self.observation.as_ref()).is_some_and(|it| it.report == report);
+        let may_wait = self.may_chatter
+            && (self.sent_report.as_ref()).is_some_and(|sent| is_understatement(sent, &report));
+        self.is_repeat_due |= !is_unchanged;
         self.observation = Some(Observation {
             report,
             observed_us: now,
         });
-        // Frequent reports would otherwise supersede every answer that carries a command.
-        if !is_unchanged || !self.may_obtain_command(now) {
+        // Frequent reports, or a chattering detection, would otherwise supersede every answer that
+        // carries a command.
+        if !(is_unchanged || may_wait) || !self.may_obtain_command(now) {
             self.last_ticket.advance();
             self.send_observation(now, outbox);
             self.is_repeat_due = outbox.heights.is_newest_stale(now);
@@ -123,6 +133,9 @@ impl Controller {
             reference_height: outbox.heights.find_oldest_height(now),
             ticket: self.last_ticket,
         };
+        self.may_chatter = (self.sent_report.replace(report.clone()))
+            .is_some_and(|previous| previous != *report && is_understatement(report, &previous))
+            && !self.session.outstanding.is_empty();
         (self.ready_command, self.is_repeat_due) = (None, false);
         self.session.send_intent(now, intent, outbox);
     }
@@ -169,7 +182,7 @@ impl Controller {
 
     /// Another process may move the switches before the next session opens.
     fn discard_session_state(&mut self) {
-        (self.observation, self.ready_command) = (None, None);
+        (self.observation, self.sent_report, self.ready_command) = (None, None, None);
         (self.is_repeat_due, self.is_detection_requested) = (false, false);
     }
 
@@ -234,6 +247,20 @@ impl Controller {
             _ => self.repeat_notified_report(now, outbox),
         }
     }
+}
+
+/// Returns whether `sent` differs from `report` at most by `Undetected` in place of a position. It then
+/// proves nothing that `report` does not.
+fn is_understatement(sent: &SwitchReport, report: &SwitchReport) -> bool {
+    (sent.executed_serial, sent.detections.len())
+        == (report.executed_serial, report.detections.len())
+        && (sent.detections.iter().zip(&report.detections)).all(|pair| {
+            pair.0 == pair.1
+                || matches!(
+                    pair,
+                    (SwitchDetection::Undetected, SwitchDetection::Position(_))
+                )
+        })
 }
 
 /// A report that is too long for an input fits no block, so it is sent without detections.

@@ -306,3 +306,39 @@ fn report_that_exceeds_an_input_is_sent_without_detections() {
         assert_eq!(decode_report(&input).1.detections.len(), expected_count);
     }
 }
+
+#[test]
+fn chattering_detection_does_not_supersede_every_answer() {
+    for has_command in [true, false] {
+        let mut fixture = Fixture::new();
+        fixture.send_report(&NORMAL, false);
+        let mut input = fixture.send_report(&UNDETECTED, false);
+        for detections in [NORMAL, UNDETECTED, NORMAL] {
+            assert_eq!(fixture.try_report(&detections, false), None);
+        }
+        if !has_command {
+            fixture.certify_answer(create_answer(&input, SwitchReply::Idle.encode()));
+            input = fixture.take_inputs().remove(0);
+            assert_eq!(decode_report(&input).1.detections, NORMAL);
+        }
+        fixture.certify_answer(create_execute(&input, 5));
+        assert_eq!(fixture.take_command(), Some(create_command(5)));
+    }
+}
+
+/// The service misses its deadline here, but the train then waits for ever instead of for seconds.
+#[test]
+#[should_panic(expected = "no switch moves")]
+fn switch_moves_while_answers_take_1_4_s() {
+    let mut fixture = Fixture::new();
+    let mut input = fixture.send_report(&NORMAL, false);
+    for _ in 0..5 {
+        fixture.mock.run_for(1_400 * MS);
+        fixture.certify_answer(create_execute(&input, 5));
+        if fixture.take_command().is_some() {
+            return;
+        }
+        input = fixture.send_report(&NORMAL, false);
+    }
+    panic!("no switch moves");
+}

@@ -15,6 +15,7 @@
 mod activity;
 pub mod audit;
 mod changes;
+mod config_files;
 mod dashboard;
 mod epochs;
 mod evidence;

@@ -13,6 +13,7 @@ use vumara_service::{ClusterSummary, Shutdown, ThreadGroup};
 
 use crate::ObserverOptions;
 use crate::changes::store_changes;
+use crate::config_files::ConfigFiles;
 use crate::dashboard::{Dashboard, run_viewer, serve_dashboard};
 use crate::epochs::{copy_statements, load_newest_config, wait_for_statements};
 use crate::follower::Follower;
@@ -47,6 +48,7 @@ pub fn run_observer(
         let config = dashboard.config.clone();
         let threads = start_threads(dashboard.clone(), follower, options, stop.clone())?;
         let (mut checked_at, mut last_end) = (Instant::now(), None);
+        let mut config_files = ConfigFiles::default();
         while !is_ending() && !stop.is_requested() {
             thread::sleep(SHUTDOWN_POLL_INTERVAL);
             if checked_at.elapsed() < STATUS_INTERVAL {
@@ -66,7 +68,8 @@ pub fn run_observer(
                 break;
             }
             // A file that is invalid may be in the middle of its replacement.
-            if let Ok(changed) = ClusterConfig::load(&config.path)
+            if let Some(changed) =
+                config_files.load_if_changed(&config, || ClusterConfig::load(&config.path).ok())
                 && changed != file_config
             {
                 tracing::warn!(epoch = changed.epoch, "the cluster file has changed");

@@ -172,6 +172,23 @@ impl SafetyMonitor {
         Some(self.compute_expiry_ms(observation.date_ms))
     }
 
+    /// Whether an unexpired observation shows a switch of `segment` in another position than it needs.
+    pub fn shows_other_position(&self, segment: SegmentId) -> bool {
+        let layout = &self.configuration.layout;
+        let entry = self.switch_blocks.get_entry(layout.segment_block(segment));
+        let observation = (entry.and_then(|it| it.observation.as_ref()))
+            .filter(|it| self.is_fresh(it.date_ms, self.batch_time_ms));
+        observation.is_some_and(|observation| {
+            layout
+                .segment_switch_positions(segment)
+                .iter()
+                .any(|needed| {
+                    matches!(observation.detections[usize::from(needed.switch_index)],
+                    SwitchDetection::Position(index) if index != needed.position_index)
+                })
+        })
+    }
+
     /// Returns the number of clamped switches in `block`.
     #[inline]
     pub fn count_clamps(&self, block: BlockId) -> usize {

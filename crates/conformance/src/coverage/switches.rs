@@ -16,6 +16,7 @@ pub(super) const SITUATIONS: &[&str] = &[
     "31: clamp contradicted",
     "31: movement cancelled in a closure",
     "32: release that cancels a command",
+    "32: recall of a misaligned block",
     "32: grant that moves a switch",
     "32: grant that replaces a command",
     "32: grant that needs no command",
@@ -79,6 +80,10 @@ impl Coverage {
             matches!(reply.outcome, Outcome::Accepted(AuthorityEnd::Obstructed { obstacle, .. })
                 if obstacle == Obstacle::Held { holder }),
             "34: switch clamped in another position",
+        );
+        self.count_if(
+            reply.find_recalled_block().is_some() && after.find_yield_order(train).is_none(),
+            "32: recall of a misaligned block",
         );
         let layout = &after.configuration.layout;
         for &segment in &before.get_train(train).path {

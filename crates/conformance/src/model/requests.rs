@@ -152,12 +152,15 @@ impl Model {
         if self.has_run_into_yielded_block(train, &blocks[..retained_count]) {
             self.state.yield_orders.retain(|order| order.train != train);
         }
-        if let Some(order) = self.find_yield_order(train)
-            && self.is_in_path(train, order.block)
-        {
+        let yielded_block = (self.find_yield_order(train).map(|order| order.block))
+            .filter(|&block| self.is_in_path(train, block));
+        let misaligned_block = (0..retained_count)
+            .find(|&it| self.is_misaligned(path[it]))
+            .map(|it| blocks[it]);
+        if let Some(block) = yielded_block.or(misaligned_block) {
             self.replace_ticket(train, None);
             return Ok(AuthorityEnd::Obstructed {
-                block: order.block,
+                block,
                 obstacle: Obstacle::Held {
                     holder: TrainId::RECALL,
                 },

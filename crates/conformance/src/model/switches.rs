@@ -103,6 +103,21 @@ impl Model {
         }
     }
 
+    /// Rule 32, for a retained `segment`.
+    pub fn is_misaligned(&self, segment: SegmentId) -> bool {
+        let block = self.get_block(segment);
+        let record = self.get_switch_record(block);
+        let is_elsewhere = |needed: &SwitchPosition| {
+            (record.observation.as_ref())
+                .and_then(|it| find_detected_position(it, needed.switch_index))
+                .is_some_and(|it| it != needed.position_index)
+        };
+        self.is_controlled(block)
+            && self.get_detection(block, 0) == Detection::Clear
+            && record.command.is_none()
+            && self.list_free_needs(segment).iter().any(is_elsewhere)
+    }
+
     /// Rule 32, as `block` is released or closed, or a registration takes it.
     pub(super) fn cancel_movements(&mut self, block: BlockId) {
         let mut record = self.get_switch_record(block);

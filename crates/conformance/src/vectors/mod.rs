@@ -151,6 +151,7 @@ macro_rules! for_all_vectors {
             old_proof_is_unconfirmed
             old_proof_of_an_occupied_block_is_an_unconfirmed_stop
             old_observation_suppresses_no_command
+            misaligned_block_is_recalled_and_then_commanded
             block_that_awaits_its_command_is_not_withheld
             second_move_keeps_the_deferred_one
             closure_cancels_a_deferred_move

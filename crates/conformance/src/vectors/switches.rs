@@ -123,6 +123,13 @@ fn is_stopped_before(fixture: &mut Fixture, segment: u32) -> bool {
     fixture.expect_grant(0, &[0, segment]).authority[1].is_stopped
 }
 
+/// Expects train 0 to keep segment 4 of the junction, with a stop and a recall.
+#[track_caller]
+fn expect_recall(fixture: &mut Fixture) {
+    let end = obstruct_by_train(JUNCTION.0, TrainId::RECALL.0);
+    assert!(fixture.expect_move(0, &[0, 4], 2, end).authority[1].is_stopped);
+}
+
 /// Releases the junction, and reports it clear afterwards.
 pub fn release_junction(fixture: &mut Fixture) {
     fixture.expect_grant(0, &[0]);
@@ -167,7 +174,10 @@ pub fn train_is_permitted_once_its_switch_is_proven(subject: Subject) {
             report_switch(&mut fixture, detection, None),
             SwitchReply::Idle
         );
-        assert!(is_stopped_before(&mut fixture, 4));
+        match detection {
+            Position(_) => expect_recall(&mut fixture),
+            _ => assert!(is_stopped_before(&mut fixture, 4)),
+        }
     }
     report_switch(&mut fixture, Position(1), None);
     assert!(!is_stopped_before(&mut fixture, 4));
@@ -287,7 +297,7 @@ pub fn contradicted_clamp_is_deleted(subject: Subject) {
         assert!(!is_stopped_before(&mut fixture, 4));
     }
     report_switch(&mut fixture, Position(0), None);
-    assert!(is_stopped_before(&mut fixture, 4));
+    expect_recall(&mut fixture);
     fixture.advance_time(6_001);
     fixture.report([1], Clear);
     assert!(is_stopped_before(&mut fixture, 4));
@@ -368,7 +378,10 @@ pub fn control_begins_without_a_movement(subject: Subject) {
         report_switch(&mut fixture, Position(position_index), None);
         assert!(!is_stopped_before(&mut fixture, 4));
         start_control(&mut fixture);
-        assert_eq!(is_stopped_before(&mut fixture, 4), is_stopped);
+        match is_stopped {
+            true => expect_recall(&mut fixture),
+            false => assert!(!is_stopped_before(&mut fixture, 4)),
+        }
         let reply = report_switch(&mut fixture, Position(position_index), None);
         assert_eq!(reply, SwitchReply::Idle);
     }
@@ -586,5 +599,48 @@ pub fn move_in_a_closure_waits_for_no_lift_or_report(subject: Subject) {
         fixture.advance_time(1);
         fixture.report([1], Clear);
         expect_command(&mut fixture, Position(0), &[]);
+    }
+}
+
+/// Rule 32: a held block whose switch lies wrong without a command is recalled, and then commanded.
+pub fn misaligned_block_is_recalled_and_then_commanded(subject: Subject) {
+    let causes: [fn(Subject) -> Fixture; 3] = [
+        |subject| {
+            let mut fixture = start_junction(subject);
+            fixture.confirm_command(&build_clamp(Some(1)));
+            fixture.expect_grant(0, &[0, 4]);
+            fixture.confirm_command(&build_clamp(None));
+            fixture
+        },
+        |subject| {
+            let mut fixture = start_junction(subject);
+            fixture.expect_grant(0, &[0, 4]);
+            let serial = expect_command(&mut fixture, Position(0), &[1]);
+            report_switch(&mut fixture, Undetected, serial);
+            fixture
+        },
+        |subject| {
+            let mut fixture = start_without_control(subject);
+            fixture.expect_grant(0, &[0, 4]);
+            start_control(&mut fixture);
+            fixture
+        },
+    ];
+    for start_fixture in causes {
+        let mut fixture = start_fixture(subject);
+        report_switch(&mut fixture, Undetected, None);
+        assert!(is_stopped_before(&mut fixture, 4));
+        let reply = report_switch(&mut fixture, Position(0), None);
+        assert_eq!(reply, SwitchReply::Idle);
+        fixture.report([1], Occupied);
+        assert!(is_stopped_before(&mut fixture, 4));
+        fixture.report([1], Clear);
+        expect_recall(&mut fixture);
+        release_junction(&mut fixture);
+        assert!(is_stopped_before(&mut fixture, 4));
+        let serial = expect_command(&mut fixture, Position(0), &[1]);
+        assert!(is_stopped_before(&mut fixture, 4));
+        report_switch(&mut fixture, Position(1), serial);
+        assert!(!is_stopped_before(&mut fixture, 4));
     }
 }

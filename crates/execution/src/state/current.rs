@@ -192,6 +192,10 @@ impl CurrentState {
         self.authority.begin_batch(time_ms);
         (self.monitor.iter_mut()).for_each(|monitor| monitor.begin_batch(time_ms));
         (self.watcher).call_watcher(|watcher| watcher.begin_batch(time_ms));
+        // The signed checkpoints of version 4 keep them.
+        if self.version != RulesVersion::V4 {
+            self.configurations.delete_expired_proposals(time_ms);
+        }
         let margin_ms = self.compute_window_margin_ms();
         let real_date_ms = (self.configurations).begin_batch(batch, time_ms, window_ms, margin_ms);
         let logical_date_ms = (time_ms.checked_sub(window_ms - margin_ms))

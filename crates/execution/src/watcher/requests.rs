@@ -109,7 +109,7 @@ impl Watcher {
         }
         let mut is_repeatable = self.handle_description(context, train, reply);
         if self.switches.has_control() {
-            is_repeatable &= self.handle_held_switches(context, input, &reply.authority);
+            is_repeatable &= self.handle_held_switches(context, input, reply);
         }
         // The queue decided before this extension, after which the claimant may wait for the train.
         let subjects = &self.watches.trains[train.0 as usize].subjects;

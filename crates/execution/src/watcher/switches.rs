@@ -4,8 +4,8 @@ use super::watches::Subject;
 use super::{Context, Priority, Watcher};
 use foldhash::HashSet;
 use vumara_authority::{
-    Authority, BlockId, Configuration, Controllers, Detection, HeldBlock, Report, SensorState,
-    SwitchReply, TrainId,
+    Authority, BlockId, Configuration, Controllers, Detection, Report, SensorState, SwitchReply,
+    TrainId, TrainReply,
 };
 use vumara_protocol::{DeviceClass, InputRef};
 
@@ -15,6 +15,8 @@ enum Proof {
     #[default]
     Missing,
     Present,
+    /// It is missing, and the block is recalled while it is clear (rule 32).
+    Misaligned,
     /// The observation was too old for the holder's newest request.
     Stale,
 }
@@ -24,6 +26,8 @@ struct SwitchWatch {
     proof: Proof,
     /// That of the controller's last report, or 0 if that preceded the watcher.
     observation_height: u64,
+    /// Whether the reply to that report had no command.
+    is_idle: bool,
 }
 
 /// Empty without control. No iteration order reaches a result.
@@ -95,17 +99,17 @@ impl Watcher {
         vumara_protocol::prefetch::prefetch_item(&self.switches.blocks, block.index());
     }
 
-    /// Handles the `authority` of a reply to `input`, after [`Self::handle_description`]. Returns
+    /// Handles the held blocks in the `reply` to `input`, after [`Self::handle_description`]. Returns
     /// whether an equal reply would need no work.
     pub(super) fn handle_held_switches(
         &mut self,
         context: &Context<'_>,
         input: InputRef<'_>,
-        authority: &[HeldBlock],
+        reply: &TrainReply,
     ) -> bool {
         let mut is_repeatable = true;
-        for held in
-            (authority.iter()).filter(|it| it.is_stopped || it.detection == Detection::Unknown)
+        for held in (reply.authority.iter())
+            .filter(|it| it.is_stopped || it.detection == Detection::Unknown)
         {
             let (block, is_granted) = (
                 context.layout.segment_block(held.segment),
@@ -120,7 +124,9 @@ impl Watcher {
                 continue;
             };
             is_repeatable = false;
-            if held.is_stopped {
+            if held.is_stopped && reply.find_recalled_block() == Some(block) {
+                watch.proof = Proof::Misaligned;
+            } else if held.is_stopped && (is_granted || watch.proof != Proof::Misaligned) {
                 watch.proof = Proof::Missing;
             }
             if held.is_stopped && is_granted {
@@ -159,7 +165,8 @@ impl Watcher {
         else {
             return;
         };
-        watch.observation_height = observation_height;
+        (watch.observation_height, watch.is_idle) =
+            (observation_height, *reply == SwitchReply::Idle);
         if context.monitor.find_holder(block).is_some() {
             self.update_proof(context, authority, block);
             self.expiries.add_block(context, block, true);
@@ -202,7 +209,7 @@ impl Watcher {
         ) else {
             return;
         };
-        let proof = find_proof(context, authority, holder, block);
+        let proof = find_proof(context, authority, holder, block, watch.is_idle);
         match (std::mem::replace(&mut watch.proof, proof), proof) {
             (previous, _) if previous == proof => {}
             (Proof::Stale, Proof::Present) if self.watches.has_backlog => {}
@@ -218,11 +225,14 @@ fn find_proof(
     authority: &dyn Authority,
     holder: TrainId,
     block: BlockId,
+    is_idle: bool,
 ) -> Proof {
-    let is_unstopped =
-        |held: &HeldBlock| !held.is_stopped && context.find_block(held.segment) == Some(block);
-    match (authority.continue_session(holder).authority.iter()).any(is_unstopped) {
-        true => Proof::Present,
-        false => Proof::Missing,
+    let description = authority.continue_session(holder);
+    match (description.authority.iter()).find(|it| context.find_block(it.segment) == Some(block)) {
+        Some(held) if !held.is_stopped => Proof::Present,
+        Some(held) if is_idle && context.monitor.shows_other_position(held.segment) => {
+            Proof::Misaligned
+        }
+        _ => Proof::Missing,
     }
 }

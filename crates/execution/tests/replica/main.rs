@@ -1,5 +1,6 @@
 //! Drives one replica's device endpoints and executor through their public interface.
 
+mod cluster_age;
 mod connections;
 mod driver;
 mod failures;

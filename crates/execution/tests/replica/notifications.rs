@@ -545,3 +545,19 @@ fn a_train_whose_repetition_would_change_its_permission_has_been_notified() {
     let compared_count: usize = (0..100).chain([834, 3322]).map(check_random_history).sum();
     assert!(compared_count > 10_000, "compared_count={compared_count}");
 }
+
+#[test]
+#[should_panic(expected = "the sensor is not notified")]
+fn a_train_that_starts_in_a_backlog_gets_its_sensors_refreshed() {
+    let mut gateway = Gateway::start(&[0]);
+    gateway.replica.executor.set_flow_status(FlowStatus {
+        has_backlog: true,
+        ..FlowStatus::default()
+    });
+    let request = edit_header(&request_blocks(0, &[0, 1]), |it| it.reference_height = 2);
+    assert_eq!(
+        gateway.execute_inputs([request]),
+        [(1, false)],
+        "the sensor is not notified"
+    );
+}

@@ -317,7 +317,9 @@ impl ReplyCheck<'_> {
         let blocks = &paths::list_blocks(layout, path);
         if let Some(block) = reply.find_recalled_block() {
             statistics.recall_count += 1;
-            if self.has_yield_order(block, None) == Some(false) {
+            if self.has_yield_order(block, None) == Some(false)
+                && !self.may_be_misaligned(block, &reply.authority[obstacle_index])
+            {
                 let reason = format!("no yield order explains the recall of block={}", block.0);
                 self.report_violation(Promise::Justification, reason);
             }

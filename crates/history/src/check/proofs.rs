@@ -6,7 +6,8 @@ use super::sensors::{Claim, ReadPoint};
 use super::switch_reports::ControllerStep;
 use super::{KnownState, Promise};
 use vumara_authority::{
-    BlockId, CLAMP_SPEED_KMH, Detection, HeldBlock, Outcome, SegmentId, SwitchPosition,
+    BlockId, CLAMP_SPEED_KMH, Detection, HeldBlock, Outcome, SegmentId, SwitchDetection,
+    SwitchPosition,
 };
 
 /// What its switches may have added to a held block.
@@ -177,6 +178,24 @@ impl ReplyCheck<'_> {
             );
             self.report_violation(Promise::Durability, reason);
         }
+    }
+
+    /// Whether rule 32 may recall `block`, which the reply shows as `held`.
+    pub fn may_be_misaligned(&self, block: BlockId, held: &HeldBlock) -> bool {
+        let (known_state, position) = (self.known_state, self.read_point.position);
+        let needed = known_state.get_needed_positions(held.segment, position.height);
+        let shows_other_position = |step: &ControllerStep| {
+            (needed.iter()).any(|it| {
+                matches!(step.get_detection(it), SwitchDetection::Position(_))
+                    && !step.shows_position(it)
+            })
+        };
+        (known_state.context.header).is_controlled(block, position.height)
+            && held.is_stopped
+            && held.detection != Detection::Occupied
+            && !known_state.is_command_pending(block, position, None)
+            && (known_state.find_reports(block, position))
+                .is_none_or(|it| it.iter().any(shows_other_position))
     }
 
     /// Checks that a clamp does or does not rule out `segment`, which is in `block`.

@@ -501,3 +501,22 @@ fn open_that_names_another_block_breaks_the_switches() {
         });
     });
 }
+
+#[test]
+fn recall_without_an_order_needs_a_switch_in_another_position() {
+    assert_detected(Promise::Justification, "explains the recall", |script| {
+        script.execute_move(EASTBOUND_TRAIN, 4);
+        script.report_switch(OTHER, None);
+        script.report_switch(OTHER, Some(SERIAL));
+        script.execute_move(EASTBOUND_TRAIN, 4);
+        script.report_switch(Undetected, Some(SERIAL));
+        script.execute_move(EASTBOUND_TRAIN, 4);
+        script.alter_decision(|reply: &mut TrainReply| {
+            let holder = TrainId::RECALL;
+            reply.outcome = Outcome::Accepted(AuthorityEnd::Obstructed {
+                block: BLOCK,
+                obstacle: Obstacle::Held { holder },
+            });
+        });
+    });
+}

@@ -487,7 +487,8 @@ impl<'a> EventDecoder<'a> {
             }
             if let Some((_, reply)) = accepted {
                 let is_order_ended = |order: &mut YieldOrder| {
-                    let is_recalled = order.train == train && reply.find_recalled_block().is_some();
+                    let is_recalled =
+                        order.train == train && reply.find_recalled_block() == Some(order.block);
                     let has_entered = after.contains(&order.block) && !is_recalled;
                     (order.train == train || order.leader == Some(train))
                         && (is_deregistered || has_entered)

@@ -1,12 +1,14 @@
 //! Serves the page, and the data of a [`Site`].
 
 use std::net::{IpAddr, TcpListener};
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
 use http_body_util::Full;
-use hyper::body::{Bytes, Incoming};
+use hyper::body::{Body, Bytes, Incoming};
 use hyper::http::uri::Authority;
 use hyper::{Method, Request, Response, StatusCode, header};
 use hyper_util::rt::TokioIo;
@@ -16,8 +18,9 @@ use vumara_service::{Shutdown, accept_connections};
 
 const MAX_CONNECTION_COUNT: usize = 256;
 const MAX_HANDLER_THREAD_COUNT: usize = 32;
-/// The time allowed for a connection's one request and response.
+/// The time allowed for a connection's one request and response, and again per [`MIN_BYTES_PER_TIMEOUT`].
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_BYTES_PER_TIMEOUT: u64 = 1 << 20;
 const MAX_HEADER_BYTES: usize = 64 << 10;
 const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -111,7 +114,7 @@ pub fn serve_site<S: Site>(
         tokio::spawn(accept_connections(
             tokio::net::TcpListener::from_std(listener)?,
             MAX_CONNECTION_COUNT,
-            move |stream| serve_connection(stream, get_site.clone()),
+            move |stream| serve_connection(stream, get_site.clone(), CONNECTION_TIMEOUT),
         ));
         while !shutdown.is_requested() {
             tokio::time::sleep(SHUTDOWN_POLL_INTERVAL).await;
@@ -123,15 +126,29 @@ pub fn serve_site<S: Site>(
 async fn serve_connection<S: Site>(
     stream: TcpStream,
     get_site: impl Fn() -> Arc<S> + Clone + Send + Sync + 'static,
+    timeout: Duration,
 ) -> Result<()> {
+    let body_bytes = Arc::new(AtomicU64::new(0));
     let service = hyper::service::service_fn(|request| {
-        let get_site = get_site.clone();
-        tokio::task::spawn_blocking(move || build_response(&*get_site(), &request))
+        let (get_site, body_bytes) = (get_site.clone(), Arc::downgrade(&body_bytes));
+        tokio::task::spawn_blocking(move || {
+            // The connection may have ended while the task waited for a thread.
+            let Some(body_bytes) = body_bytes.upgrade() else {
+                return Response::default();
+            };
+            let response = build_response(&*get_site(), &request);
+            body_bytes.store(response.body().size_hint().lower(), Relaxed);
+            response
+        })
     });
     let mut builder = hyper::server::conn::http1::Builder::new();
     builder.keep_alive(false).max_buf_size(MAX_HEADER_BYTES);
-    let connection = builder.serve_connection(TokioIo::new(stream), service);
-    Ok(tokio::time::timeout(CONNECTION_TIMEOUT, connection).await??)
+    let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
+    if let Ok(result) = tokio::time::timeout(timeout, &mut connection).await {
+        return Ok(result?);
+    }
+    let extension = timeout * (body_bytes.load(Relaxed) / MIN_BYTES_PER_TIMEOUT) as u32;
+    Ok(tokio::time::timeout(extension, connection).await??)
 }
 
 fn build_response(site: &impl Site, request: &Request<Incoming>) -> Response<Full<Bytes>> {
@@ -190,4 +207,56 @@ fn route_request(site: &impl Site, request: &Request<Incoming>) -> Result<Conten
             format!("path={path:?} does not exist"),
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::io::{Read, Write};
+
+    /// More than the sockets' buffers hold.
+    const BODY_BYTES: usize = 64 << 20;
+    const TIMEOUT: Duration = Duration::from_secs(2);
+
+    struct LargeSite;
+
+    impl Site for LargeSite {
+        fn get_allowed_hosts(&self) -> &[String] {
+            &[]
+        }
+
+        fn get_layout_tag(&self) -> &str {
+            "0"
+        }
+
+        fn find_content(&self, _: &str) -> Result<Option<Content>, Refusal> {
+            Ok(Some((BINARY, vec![0; BODY_BYTES].into())))
+        }
+    }
+
+    #[test]
+    fn a_large_response_may_take_longer_than_the_timeout() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        (client.write_all(b"GET /v1/layout HTTP/1.1\r\nHost: localhost\r\n\r\n")).unwrap();
+        let reader = std::thread::spawn(move || {
+            let mut bytes = vec![0];
+            client.read_exact(&mut bytes).unwrap();
+            std::thread::sleep(TIMEOUT + TIMEOUT / 4);
+            client.read_to_end(&mut bytes).unwrap()
+        });
+        let stream = listener.accept().unwrap().0;
+        stream.set_nonblocking(true).unwrap();
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let result = builder.enable_all().build().unwrap().block_on(async {
+            serve_connection(
+                TcpStream::from_std(stream)?,
+                || Arc::new(LargeSite),
+                TIMEOUT,
+            )
+            .await
+        });
+        result.unwrap();
+        assert!(reader.join().unwrap() > BODY_BYTES);
+    }
 }

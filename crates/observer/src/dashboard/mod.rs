@@ -90,6 +90,8 @@ pub struct Dashboard {
     view: Mutex<View>,
     activity: Mutex<ActivityCounter>,
     layout_responses: LayoutResponses,
+    /// The body of `/v1/layout`, from its first request on.
+    exported_layout: std::sync::OnceLock<http::Content>,
 }
 
 impl Dashboard {
@@ -132,6 +134,7 @@ impl Dashboard {
             view: Mutex::new(View { frame, error: None }),
             activity: Mutex::new(ActivityCounter::new(config)),
             layout_responses,
+            exported_layout: Default::default(),
             executed_changes: Mutex::default(),
             unpublished_layout: Mutex::default(),
             layout_number,

@@ -53,11 +53,9 @@ impl Site for Dashboard {
             "/api/train-names" => Some(encode_json(&get_frame()?.list_train_names())),
             "/v1/layout" => {
                 let initial_layout = &self.initial_configuration.layout;
-                Some(compress_json(&MapLayout::new(
-                    &self.config,
-                    initial_layout,
-                    &self.layout,
-                )))
+                let export_layout =
+                    || compress_json(&MapLayout::new(&self.config, initial_layout, &self.layout));
+                Some(self.exported_layout.get_or_init(export_layout).clone())
             }
             "/v1/report" => {
                 let (health, frame) = self.describe_health();

@@ -21,7 +21,9 @@ use crate::dashboard::interface::{AreaRailway, AreaReport};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(400);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+/// It doubles whenever a transfer uses it up, since a large layout on a thin link would never arrive.
 const LAYOUT_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_LAYOUT_TIMEOUT: Duration = Duration::from_secs(960);
 const ITEM_TIMEOUT: Duration = Duration::from_secs(1);
 /// Before and after decompression. A layout of 600,000 blocks has about a quarter of it.
 const MAX_BODY_BYTES: u64 = 256 << 20;
@@ -83,9 +85,17 @@ impl AreaPoller {
     }
 
     pub fn run(&self, shutdown: &Shutdown) {
+        let mut layout_timeout = LAYOUT_TIMEOUT;
         while !shutdown.is_requested() {
             let (started_at, mut view) = (Instant::now(), self.get_view());
-            let error = update_view(&mut view).err().map(|it| format!("{it:#}"));
+            let error = update_view(&mut view, layout_timeout)
+                .err()
+                .map(|it| format!("{it:#}"));
+            if error.is_none() {
+                layout_timeout = LAYOUT_TIMEOUT;
+            } else if started_at.elapsed() >= layout_timeout {
+                layout_timeout = MAX_LAYOUT_TIMEOUT.min(2 * layout_timeout);
+            }
             match (&view.error, &error) {
                 (None, Some(error)) => tracing::warn!(area = view.source.name, error, "no report"),
                 (Some(_), None) => tracing::info!(area = view.source.name, "reports resume"),
@@ -108,7 +118,7 @@ fn load_layout(cluster_file: &Path) -> Result<MapLayout> {
 }
 
 /// Changes nothing if it fails.
-fn update_view(view: &mut AreaView) -> Result<()> {
+fn update_view(view: &mut AreaView, layout_timeout: Duration) -> Result<()> {
     let (source, requested_at) = (&view.source, Instant::now());
     let AreaReport { health, railway } = source.fetch_compressed("report", REPORT_TIMEOUT)?;
     let (cluster_id, digest) = (&health["cluster_id"], &health["layout_digest"]);
@@ -120,7 +130,7 @@ fn update_view(view: &mut AreaView) -> Result<()> {
     let (mut layout, mut last_railway) = (view.layout.clone(), view.railway.clone());
     if *digest != layout.digest {
         (layout, last_railway) = (
-            Arc::new(source.fetch_compressed("layout", LAYOUT_TIMEOUT)?),
+            Arc::new(source.fetch_compressed("layout", layout_timeout)?),
             None,
         );
         ensure!(
