@@ -29,3 +29,9 @@ These cases have an expected failure and no fix. An option marked *paper* was no
 | Python sends an unanswered repetition again after `replace_keys` | Refuted by reading: it keeps the request's lease, and is dropped once that has lapsed. |
 | Consoles of 0.3.0 fail after a layout change, and its trains under switch control | The changelog's steps replace those programs first. |
 | One replica makes a Rust notification urgent | It raises only the priority of a report that 3 replicas have asked for, and strands nothing. |
+| Replicas that have moved to each other's addresses | [Fixed](bugs/bug-shifted-replicas-lock-clients-out.md) |
+
+## Programs of 0.3.0
+
+A client of 0.3.0 cannot obtain a replaced key, and only code that serves no other purpose could detect it. So `keys renew-replica` names the changelog's step instead.
+With that step, the tester's train was answered with its old key file, after 3 key replacements and 2 crashes.

@@ -7,7 +7,7 @@ import struct
 
 import pytest
 from local_cluster import TIMEOUT_S, LocalCluster, format_addresses, reserve_ports
-from mock_replicas import CLUSTER, SIGNING_KEYS, derive_keys
+from mock_replicas import CLUSTER, SIGNING_KEYS, derive_keys, sign_answer
 from simulated_network import SimulatedNetwork
 from test_changes import apply_change, run_vumara
 from test_cluster import LAYOUT, PARAMETERS, register_train
@@ -17,8 +17,10 @@ from test_recovery import STOP_ORDER_ID
 from vumara import Client, ConfigError, RecoveredError, SensorState, commands, load_cluster
 from vumara.config import RecoveryKeys
 from vumara.crypto import compute_hash
+from vumara.device import PROBE_SESSION
 from vumara.errors import EncodingError
 from vumara.statements import SIGNATURE, follow_statement, parse_statement
+from vumara.wire import FrameType
 
 SILENCE_S = 3
 
@@ -196,6 +198,25 @@ def test_gateway_starts_with_the_keys_of_devices_that_the_cluster_lacks(monkeypa
     assert client.add_sensor(CLUSTER.sensor_count).keys.device == device
     with pytest.raises(ConfigError, match="block=5"):
         client.add_sensor(CLUSTER.sensor_count + 1)
+
+
+def test_controller_that_the_cluster_lacks_is_left_out(monkeypatch, caplog):
+    network = SimulatedNetwork(monkeypatch)
+    client, answer_input = network.client, network.answer_input
+    listed, missing = (CLUSTER.compute_device(2, index) for index in (0, CLUSTER.dispatcher_count))
+
+    def answer_listed_device(replica, sent):
+        if sent.device == missing:
+            return (FrameType.PONG,)
+        if sent.session == PROBE_SESSION:
+            return answer_input(replica, sent)
+        return sign_answer(replica, sent, struct.pack("<I", 3), height=9)
+
+    client._keys = {device: derive_keys(device) for device in (listed, missing)}
+    monkeypatch.setattr(network, "answer_input", answer_listed_device)
+    monkeypatch.setattr(client, "wait_until", lambda it, _: network.run_until(it, 1_000))
+    assert list(client.add_controllers([listed, missing])) == [3]
+    assert f"the cluster has no device={missing}" in caplog.text
 
 
 def report_occupancy(cluster, config, timeout_s):
