@@ -56,3 +56,20 @@ def test_executed_registration_is_repeated_as_a_move(
     certify_input(train, outcome=SessionOutcome.SESSION_MISMATCH, session=stated_session)
     certify_input(train, encode_reply(Described()), height=3)
     assert decode_value(Request, train.pending.input.payload) == expected
+
+
+OPEN_BUG = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/bug-skipped-generation-counts-as-takeover.md",
+)
+
+
+@pytest.mark.parametrize("generation", [1, pytest.param(8, marks=OPEN_BUG)])
+def test_rotation_keeps_the_permission(train, generation):
+    train.send_move(PATH)
+    certify_input(train, encode_reply(), height=3)
+    train.replace_keys(dataclasses.replace(train.keys, generation=generation))
+    certify_input(train, outcome=SessionOutcome.SESSION_MISMATCH, session=0, height=4)
+    certify_input(train, encode_reply(Described()), height=5)
+    assert train.get_permitted_path(PATH[:1])
