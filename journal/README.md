@@ -44,6 +44,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [diversity](diversity.md): why there are four implementations of the rules.
 - [leads-at-borders](leads-at-borders.md): the testers' leads about networks, and four tests that had failed.
 - [crossing](crossing.md): how a client takes track in several areas, and which rules for claims starved trains.
+- [stuck-trains](stuck-trains.md): the suspected cases of trains that stay stuck, and their verdicts.
 - [known-blocks](known-blocks.md): what a train may assume about its position, its direction and the blocks under its rear.
 - [continental-network](continental-network.md): the traffic of 12 areas, and their runs on separate machines.
 - [network-console](network-console.md): what an order to several areas reaches, and what its output may claim.
@@ -99,9 +100,11 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [input-cost](input-cost.md): what an input costs the device and execution threads.
 - [occupations](occupations.md): why a train needs no request to learn that a held block is occupied.
 - [execution-pipeline](execution-pipeline.md): why a large batch uses three threads, and the other changes that restored the capacity.
+- [notified-events](notified-events.md): every event that changes a permission, and how its train learns of it.
 - [notifications](notifications.md): how a replica finds the devices whose answers are outdated.
 - [slow-disks](slow-disks.md) †: disks with few operations per second.
 - [deadline-tail](deadline-tail.md): the simulator's seeds that missed the deadline.
+- [deadline-after-outages](deadline-after-outages.md): why inputs were late just after an outage, and what each change gained.
 - [longest-wait](longest-wait.md) †: the faults that exceeded 1 s.
 - [latency](latency.md) †: where the latency goes at 1x.
 - [ordering-cost](ordering-cost.md): the CPU cost of ordering. Its first part is about 0.1.0.

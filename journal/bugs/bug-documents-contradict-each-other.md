@@ -6,6 +6,7 @@
 - **Fix:** Each is resolved as below. Where the product could keep the stronger promise, the product changed.
 - **Test:** None for prose. The entries that the tables link name theirs.
 - **Cost:** None beyond theirs.
+- **Later:** [A second list](bug-documents-contradict-each-other-again.md) has the present state.
 
 ## Contradictions
 

@@ -17,8 +17,8 @@ There, ignoring the predecessor would lose grants, so the first batch must come 
 - **Test:** `faulty_fifth_voter_does_not_halt_the_first_start_on_data_of_version_1`, which was an expected failure. Its faulty replicas now lack the record of version 1,
   or they would limit their own ticks.
 - **Cost:** If the same voters fail for a long time, their next attempt can be 3 times that long away. A restart makes it at once.
-- **Open:** A restart also spends more attempts. After about 14 starts with the faulty fifth voter, 5 correct replicas wait for the other 2.
-  `faulty_fifth_voter_does_not_halt_the_15th_start_on_data_of_version_1` shows that as an expected failure, and checks that all 7 then answer.
+- **Later:** A restart also spent more attempts. After about 14 starts with the faulty fifth voter, 5 correct replicas waited for the other 2.
+  [Another fix](bug-first-batch-needs-all-replicas.md) removed the limit: `faulty_fifth_voter_does_not_halt_the_16th_start_on_data_of_version_1`.
 
 | Other option | Obstacle |
 |---|---|

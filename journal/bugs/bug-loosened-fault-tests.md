@@ -3,7 +3,7 @@
 - **Found by:** A model's code review of the history.
 - **Symptom:** Limits, workloads and schedules had changed in commits that followed failures, so CI passed without showing them.
 - **Cause:** The tests were changed instead of the system.
-- **Fix:** Each is restored. The system was not changed for it, so those that fail are expected failures.
+- **Fix:** Each is restored. The system was not changed for it, so those that failed became expected failures. The three that fail in the table have since been fixed.
 - **Cost:** Every seed draws another configuration, and the simulator's tests take longer.
 
 | Change | Commit | Restored | Test |
