@@ -38,4 +38,5 @@ The restored test still failed after the known cause was fixed, by another one.
 | A periodic request superseded the repetition whose reply had the grant. | Delaying the application's request: up to twice its wait. Answering it with the repetition's reply: that can precede the call. | The reply counts, under the repetition's lifetime, if only equal requests have followed. |
 | A liar notified a sensor of a height just below the release. It was the third highest for 60 µs, so the sensor repeated too early, and then waited for that acknowledgement. | Repeating at every rise: liars can raise the height one by one. | One more repetition when 3 replicas match exactly |
 
-A network's train keeps the first cause, because its planner adopts no superseded reply.
+A network's train keeps the first cause. Adopting the reply only in the area's client is unsafe, by reading: the planner would not know the block as held, and could release it under the train.
+The planner needs a third kind of reply, which updates its holdings and leaves the request unanswered. That is untried.

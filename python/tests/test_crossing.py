@@ -233,6 +233,17 @@ def test_stop_in_a_superseded_reply_applies_in_all_areas(script):
     assert script.list_permitted() == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/notified-events.md")
+def test_repetition_extends_a_network_train_although_an_equal_request_follows(script):
+    script.planner.request_path(PATH, [1, 3, 4])
+    script.accept_request(0, OBSTRUCTED)
+    script.notify_train(0)
+    sent = script.trains[0].pending.input
+    script.planner.request_path(PATH, [1, 3, 4])
+    script.accept_request(0, sent=sent)
+    assert script.list_permitted() == PATH[:2]
+
+
 def test_stop_of_an_area_beyond_a_gap_applies_after_a_restart():
     script = Script([(0,), None])
     script.planner.restore_stop(1)

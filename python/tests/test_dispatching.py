@@ -65,7 +65,9 @@ def create_held_end(holder):
     return movement.Obstructed(2, movement.Held(holder))
 
 
-def test_earlier_request_precedes_a_faster_poller(railway):
+def test_earlier_request_precedes_a_faster_poller(railway, monkeypatch):
+    # Train 1 only polls. A repetition would take the block before its ticket can be shown.
+    monkeypatch.setattr(railway.trains[1], "_repeat_if_notified", lambda: None)
     railway.wait_for_grant(0)
     railway.wait_for_grant(1, 2)
     assert railway.request_blocks(1) == create_held_end(0)
