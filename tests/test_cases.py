@@ -10,7 +10,7 @@ import pytest
 from local_cluster import REPOSITORY, build_programs
 
 CASE_TIMEOUT_S = 600
-BROKEN_STATUS, UNDECIDED_STATUS = 1, 2
+BROKEN_STATUS = 1
 CASE_DIRECTORY = Path(__file__).parent / "cases"
 
 # The cases that are expected to fail, with the reasons.
@@ -19,14 +19,8 @@ OPEN_BUGS = {
     "replaced_keys_forge_answer_for_offline_device": "an offline device misses the replacement",
     "third_empty_disk_halts_cluster": "a rejoin needs 5 replicas that can vote",
 }
-# The cases whose set-up can lose a race.
-RACY_CASES = {
-    "consecutive_pauses_misdate_grant",
-    "longer_lifetime_prolongs_crossing",
-    "old_disk_votes_twice",
-    "replaced_keys_forge_answer_for_offline_device",
-    "slow_uplink_never_delivers_area_stop",
-}
+# The open bugs that a run can miss, because their trigger depends on timing.
+INTERMITTENT_BUGS = {"old_disk_votes_twice", "replaced_keys_forge_answer_for_offline_device"}
 
 
 class PromiseBrokenError(Exception):
@@ -36,23 +30,24 @@ class PromiseBrokenError(Exception):
 def collect_cases():
     """Yield a parameter for each script whose name does not end in `support`."""
     names = {path.stem for path in CASE_DIRECTORY.glob("*.py") if not path.stem.endswith("support")}
-    unknown_names = (OPEN_BUGS.keys() | RACY_CASES) - names
+    unknown_names = (OPEN_BUGS.keys() | INTERMITTENT_BUGS) - names
     assert not unknown_names, f"no script exists for {unknown_names}"
     for name in sorted(names):
         mark = pytest.mark.xfail(
             name in OPEN_BUGS,
             reason=OPEN_BUGS.get(name, ""),
             raises=PromiseBrokenError,
-            strict=name not in RACY_CASES,
+            strict=name not in INTERMITTENT_BUGS,
         )
         yield pytest.param(name, marks=mark)
 
 
-def run_case(name):
+def run_case(name, temporary_directory):
     script = CASE_DIRECTORY / f"{name}.py"
     command = [sys.executable, script, build_programs()["vumara"], f"--source={REPOSITORY}"]
     options = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
-    with subprocess.Popen(command, start_new_session=True, **options) as process:
+    environment = os.environ | {"TMPDIR": str(temporary_directory)}
+    with subprocess.Popen(command, env=environment, start_new_session=True, **options) as process:
         try:
             output, _ = process.communicate(timeout=CASE_TIMEOUT_S)
         except BaseException:
@@ -62,11 +57,9 @@ def run_case(name):
 
 
 @pytest.mark.parametrize("name", list(collect_cases()))
-def test_promise_holds(name):
-    status, output = run_case(name)
+def test_promise_holds(name, tmp_path):
+    status, output = run_case(name, tmp_path)
     # An import error also exits with 1.
     if status == BROKEN_STATUS and "BUG: " in output:
         raise PromiseBrokenError(output)
-    if status == UNDECIDED_STATUS and name in RACY_CASES:
-        pytest.skip(f"the set-up lost a race:\n{output}")
     assert status == 0, output

@@ -7,7 +7,7 @@ import sys
 import time
 from pathlib import Path
 
-from local_cluster import REPOSITORY, TIMEOUT_S, build_programs
+from local_cluster import REPOSITORY, SHOULD_CHECK_DEADLINES, TIMEOUT_S, build_programs
 
 from checker.check import check_history
 
@@ -29,7 +29,6 @@ kind = "upgrade"
 replicas = [6]
 at_s = 6
 """
-NO_DEADLINE_US = 3_600_000_000
 
 
 def wait_for_file(directory, pattern):
@@ -62,7 +61,7 @@ def select_violations(violations, is_checked_height):
     ]
 
 
-def test_upgrade_keeps_every_promise_and_the_audit_log(tmp_path, monkeypatch):
+def test_upgrade_keeps_every_safety_promise_and_the_audit_log(tmp_path, monkeypatch):
     command = [sys.executable, REPOSITORY / "scripts/build_second_release.py", "--previous"]
     previous = Path(subprocess.check_output(command, text=True).strip())
     current = Path(build_programs()["vumara"])
@@ -85,6 +84,7 @@ def test_upgrade_keeps_every_promise_and_the_audit_log(tmp_path, monkeypatch):
 
     report = json.loads((tmp_path / "report.json").read_text())
     assert [it for it in report["invalid_reasons"] if "behind its schedule" not in it] == []
+    assert report["deadline_met"] or not SHOULD_CHECK_DEADLINES
     # The new release starts from the previous one's last state.
     log = (directory.parent / "replica-0.log").read_text()
     upgrade_height = int(re.findall(r"is open snapshot_height=(\d+)", log)[1])
@@ -97,8 +97,10 @@ def test_upgrade_keeps_every_promise_and_the_audit_log(tmp_path, monkeypatch):
     assert versions == [version] * 7
     # The old checker lists the lowest heights first, but this one could list only ignored ones.
     monkeypatch.setattr("checker.model.MAX_LISTED_VIOLATION_COUNT", 10**9)
-    history = check_history(tmp_path / "history.jsonl", NO_DEADLINE_US, has_operators=True)
-    assert select_violations(history.violations, lambda height: height > upgrade_height) == []
+    history = check_history(tmp_path / "history.jsonl", has_operators=True)
+    violations = [it for it in history.violations if not it.startswith("deadline")]
+    assert "deadline" not in history.violation_counts or not SHOULD_CHECK_DEADLINES
+    assert select_violations(violations, lambda height: height > upgrade_height) == []
 
     # The first segment replays under the frozen rules, to a checkpoint of the current ones.
     command = [current, "audit", "verify", "--json", "--cluster=."]

@@ -1,4 +1,7 @@
-"""Real upgrades, recoveries and switches under load, each judged by both checkers."""
+"""Real upgrades, recoveries and switches under load, each judged by both checkers.
+
+The deadline is asserted only with VUMARA_TEST_DEADLINES=1, since it needs an idle machine.
+"""
 
 import json
 import os
@@ -8,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from local_cluster import REPOSITORY, build_programs
+from local_cluster import REPOSITORY, SHOULD_CHECK_DEADLINES, build_programs
 
 from checker.check import check_history
 
@@ -46,7 +49,6 @@ at_s = 0.5
 duration_s = 2
 until = { switch_move_count = 20, repaired_switch_count = 1 }
 """
-NO_DEADLINE_US = 3_600_000_000
 
 
 @pytest.fixture(scope="module")
@@ -65,8 +67,10 @@ def run_harness(directory: Path, *arguments: object, **environment: str) -> Any:
     command = [build_programs()["vumara-harness"], *map(str, arguments)]
     command += ["--report=report.json", "--history=history.jsonl"]
     result = subprocess.run(command, cwd=directory, env=os.environ | environment, check=False)
-    assert result.returncode in (0, 1, 3)
     report = json.loads((directory / "report.json").read_text())
+    has_passed = report["valid"] and not report["violations"]
+    assert result.returncode == ((0 if report["deadline_met"] else 3) if has_passed else 1)
+    assert report["deadline_met"] or not SHOULD_CHECK_DEADLINES
     assert [it for it in report["invalid_reasons"] if "behind its schedule" not in it] == []
     return report
 
@@ -76,21 +80,23 @@ def run_scenario(
 ) -> Any:
     scenario = f"duration_s = {duration_s}{RAILWAY}{''.join(tables)}"
     (directory / "scenario.toml").write_text(scenario)
-    arguments = ["run", "scenario.toml", "--work-directory=.", *options]
+    arguments = ["run", "scenario.toml", "--work-directory=.", "--keep", *options]
     return run_harness(directory, *arguments, **environment)
 
 
 def list_broken_promises(path: Path, has_operators: bool = False) -> list[str]:
-    report = check_history(path, NO_DEADLINE_US, has_operators=has_operators)
+    report = check_history(path, has_operators=has_operators)
     print(*report.violations, sep="\n")
-    return list(report.violation_counts)
+    return [it for it in report.violation_counts if it != "deadline" or SHOULD_CHECK_DEADLINES]
 
 
 def list_versions(report: Any) -> list[str]:
     return [replica["last_status"]["version"] for replica in report["replicas"]]
 
 
-def test_upgrade_there_and_back_keeps_every_promise(tmp_path: Path, second_release: str) -> None:
+def test_upgrade_there_and_back_keeps_every_safety_promise(
+    tmp_path: Path, second_release: str
+) -> None:
     faults = [
         format_fault("upgrade", [6], at_s=1),
         format_fault("upgrade", [], at_s=2),
@@ -112,13 +118,13 @@ def test_conversion_that_loses_restrictions_breaks_durability(
     assert "durability" in list_broken_promises(tmp_path / "history.jsonl", has_operators=True)
 
 
-def test_recovery_keeps_every_promise_and_misstated_ones_are_found(tmp_path: Path) -> None:
+def test_recovery_keeps_every_safety_promise_and_misstated_ones_are_found(tmp_path: Path) -> None:
     faults = [
         SHORT_FENCES,
         format_fault("recover", [0, 1, 6], at_s=3, duration_s=8),
         format_fault("false_statements", [2], variant="forged_manifest"),
     ]
-    report = run_scenario(tmp_path, 35, faults, "--keep")
+    report = run_scenario(tmp_path, 35, faults)
     assert report["violations"] == []
     assert [(it["epoch"], it["accepted_train_count"]) for it in report["disasters"]] == [(1, 20)]
     assert list_broken_promises(tmp_path / "history.jsonl") == []
@@ -168,11 +174,11 @@ def test_one_area_upgrades_while_its_neighbour_recovers(
         assert list_broken_promises(path, has_operators=True) == []
 
 
-def test_controlled_switches_keep_every_promise_until_the_layout_is_misstated(
+def test_controlled_switches_keep_every_safety_promise_until_the_layout_is_misstated(
     tmp_path: Path,
 ) -> None:
     (tmp_path / "scenario.toml").write_text(SWITCH_SCENARIO)
-    report = run_harness(tmp_path, "run", "scenario.toml", "--work-directory=.")
+    report = run_harness(tmp_path, "run", "scenario.toml", "--work-directory=.", "--keep")
     path = tmp_path / "history.jsonl"
     assert report["violations"] == []
     assert list_broken_promises(path) == []

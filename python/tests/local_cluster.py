@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import json
+import os
 import random
 import socket
 import subprocess
@@ -14,6 +15,8 @@ from vumara import Client, load_cluster, load_device_keys
 
 REPOSITORY = Path(__file__).parents[2]
 TIMEOUT_S = 120
+# Declares the machine idle, so that tests assert limits in real time.
+SHOULD_CHECK_DEADLINES = os.environ.get("VUMARA_TEST_DEADLINES") == "1"
 PORTS_PER_REPLICA = 4
 # Each locks the ports up to the next one. All are below the product's defaults, the launcher's
 # range, and the ephemeral range, from which an outgoing connection could take a port.

@@ -7,10 +7,10 @@ import subprocess
 import time
 
 import pytest
-from local_cluster import TIMEOUT_S, LocalCluster, build_programs
+from local_cluster import SHOULD_CHECK_DEADLINES, TIMEOUT_S, LocalCluster, build_programs
 from mock_replicas import CLUSTER, SIGNING_KEYS, ManualClock, certify_input, derive_keys
 from nacl import bindings
-from test_cluster import LAYOUT, PARAMETERS, register_train, request_path, wait_for_path
+from test_cluster import LAYOUT, PARAMETERS, register_train, report_and_request_path, request_path
 
 from vumara import Client, ConfigError, commands, load_cluster, load_device_keys, movement
 from vumara.borsh import encode_value
@@ -19,7 +19,8 @@ from vumara.crypto import verify_cofactored_signature, verify_signature
 
 def run_vumara(cluster, line, expected_status=0):
     command = [build_programs()["vumara"], *line.split(), "--cluster=."]
-    if line.startswith(("dispatch", "change confirm", "change sync")) and "--timeout-s" not in line:
+    has_session = line.startswith(("dispatch", "change confirm", "change sync"))
+    if has_session and "--timeout-s" not in line and not SHOULD_CHECK_DEADLINES:
         command.append(f"--timeout-s={TIMEOUT_S}")
     result = subprocess.run(command, cwd=cluster.directory, capture_output=True, text=True)
     assert result.returncode == expected_status, result
@@ -67,13 +68,13 @@ def test_a_client_follows_changes_and_rotates_its_keys(tmp_path):
         with cluster.connect_client() as late_client:
             for follower in (client, late_client):
                 follower.wait_until(lambda it=follower: it.cluster == config, TIMEOUT_S)
-        wait_for_path(client, train, [0, 2])
+        assert report_and_request_path(client, train, [0, 2]) == [0, 2]
 
         run_vumara(cluster, "keys issue --train 0 --generation 1 --output next.keys")
         train.replace_keys(*load_device_keys(cluster.directory / "next.keys", config).values())
         client.wait_for_answers(train, timeout_s=TIMEOUT_S)
         assert len(train.get_permitted_path([0])) == 2
-        wait_for_path(client, train, [0, 2, 4])
+        assert report_and_request_path(client, train, [0, 2, 4]) == [0, 2, 4]
 
         added_train = config.train_count - 1
         run_vumara(cluster, f"keys issue --train {added_train} --sensor new --output added.keys")

@@ -5,7 +5,6 @@ import json
 import re
 import subprocess
 import sys
-import time
 
 import pytest
 from local_cluster import REPOSITORY, TIMEOUT_S, LocalCluster
@@ -73,14 +72,13 @@ def request_path(client, train, path):
     return [block.segment for block in train.get_permitted_path([0])]
 
 
-def wait_for_path(client, train, path):
-    """Repeat the request, and the reports of `register_train`, which expire after 60 s."""
-    deadline_s = time.monotonic() + TIMEOUT_S
-    while request_path(client, train, path) != path:
-        assert time.monotonic() < deadline_s, train.reply
-        for sensor in client._devices.values():
-            if isinstance(sensor, Sensor):
-                sensor.report_state(sensor.acknowledged_state)
+def report_and_request_path(client, train, path):
+    """Renew the reports of `register_train`, which expire after 60 s, and send one request."""
+    sensors = [device for device in client._devices.values() if isinstance(device, Sensor)]
+    for sensor in sensors:
+        sensor.report_state(sensor.acknowledged_state)
+    client.wait_for_answers(*sensors, timeout_s=TIMEOUT_S)
+    return request_path(client, train, path)
 
 
 def test_grant_survives_a_restart_of_all_replicas_and_of_the_train(cluster, client):

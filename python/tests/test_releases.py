@@ -8,7 +8,7 @@ from pathlib import Path
 
 from local_cluster import REPOSITORY, TIMEOUT_S, LocalCluster, build_programs
 from test_changes import apply_change
-from test_cluster import LAYOUT, PARAMETERS, register_train, request_path, wait_for_path
+from test_cluster import LAYOUT, PARAMETERS, register_train, report_and_request_path, request_path
 
 SETTINGS = "\n[consensus]\ncheckpoint_interval_ms = 500\n"
 
@@ -64,7 +64,7 @@ def test_an_observer_follows_to_another_release_and_back_without_a_gap(tmp_path)
             observer = start_observer()
             upgrade_cluster(cluster, "down", first)
             wait_until(lambda: count_segments_after(log_file, 2))
-            wait_for_path(client, train, [0, 2])
+            assert report_and_request_path(client, train, [0, 2]) == [0, 2]
         finally:
             observer.terminate()
             observer.wait()

@@ -17,7 +17,8 @@ from support import Cluster, require, run_case, wait_until
 
 from vumara import SensorState
 
-LIFETIME_S = 12
+# The next one is used only if the two changes took over half of the previous one.
+LIFETIMES_S = (12, 24, 48)
 PATH = [[0, 0], [0, 2], [1, 0]]
 ASSIGNMENT = """areas = [
     { name = "west", blocks = ["B0", "B1"] },
@@ -25,10 +26,10 @@ ASSIGNMENT = """areas = [
 ]"""
 
 
-def create_areas(arguments) -> list[Cluster]:
+def create_areas(arguments, lifetime_s) -> list[Cluster]:
     (arguments.directory / "assignment.toml").write_text(ASSIGNMENT)
     options = [f"--assignment={arguments.directory / 'assignment.toml'}"]
-    parameters = f"permission_lifetime_ms = {1000 * LIFETIME_S}"
+    parameters = f"permission_lifetime_ms = {1000 * lifetime_s}"
     network = Cluster(arguments, build_line_layout(4), parameters, options, area_count=2)
     areas = [copy.copy(network), copy.copy(network)]
     for area, name in zip(areas, ("west", "east"), strict=True):
@@ -36,9 +37,10 @@ def create_areas(arguments) -> list[Cluster]:
     return areas
 
 
-def check_lifetime(arguments):
+def try_lifetime(arguments, lifetime_s) -> bool:
+    """Return False, without a check, if the changes leave less than half of `lifetime_s`."""
     with contextlib.ExitStack() as stack:
-        areas = [stack.enter_context(area) for area in create_areas(arguments)]
+        areas = [stack.enter_context(area) for area in create_areas(arguments, lifetime_s)]
         for area in areas:
             area.start_replicas()
             gateway = SensorGateway(area.directory, {0: OCCUPIED, 1: SensorState.CLEAR})
@@ -53,15 +55,24 @@ def check_lifetime(arguments):
 
         list_permitted_segments(PATH[:1])
         assert wait_until(lambda: list_permitted_segments(PATH) == PATH[:1], 30)
-        lapse_time_s = time.monotonic() + LIFETIME_S
+        lapse_time_s = time.monotonic() + lifetime_s
+        parameters = f"permission_lifetime_ms = {1000 * (lifetime_s + 48)}"
         for area in [] if arguments.control else areas:
-            result = submit_change(area, parameters="permission_lifetime_ms = 60000")
+            result = submit_change(area, parameters=parameters)
             assert result.returncode == 0, result
+        if lapse_time_s - time.monotonic() < lifetime_s / 2:
+            return False
         gateway.states[0] = SensorState.CLEAR
-        assert wait_until(lambda: list_permitted_segments() == PATH, LIFETIME_S)
+        assert wait_until(lambda: list_permitted_segments() == PATH, lifetime_s)
         time.sleep(max(0, lapse_time_s - time.monotonic()))
         segments = list_permitted_segments()
-        require(not segments, f"{segments} are permitted {LIFETIME_S} s after the last request")
+        require(not segments, f"{segments} are permitted {lifetime_s} s after the last request")
+    return True
+
+
+def check_lifetime(arguments):
+    is_checked = any(try_lifetime(arguments, lifetime_s) for lifetime_s in LIFETIMES_S)
+    assert is_checked, f"the changes took over {LIFETIMES_S[-1] / 2} s"
 
 
 run_case(check_lifetime)

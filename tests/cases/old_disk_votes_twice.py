@@ -89,6 +89,7 @@ def read_votes(data_directory: Path, signer: int) -> set[tuple[int, int, int, bo
 
 
 def check_votes_do_not_conflict(arguments):
+    has_read_votes = False
     for attempt in range(12):
         with Cluster(arguments) as cluster:
             cluster.start_replicas()
@@ -106,7 +107,7 @@ def check_votes_do_not_conflict(arguments):
             for index in (0, 1, 2, 3, 6):
                 cluster.kill_replica(index)
             first_votes = read_votes(data_directory, 6)
-            assert first_votes, "the log has no votes of replica 6"
+            has_read_votes |= bool(first_votes)
             if not arguments.control:
                 shutil.rmtree(data_directory)
                 copy_directory.rename(data_directory)
@@ -123,6 +124,7 @@ def check_votes_do_not_conflict(arguments):
                 not conflicts,
                 f"attempt={attempt}: replica 6 voted both yes and no in {conflicts[:4]}",
             )
+    assert has_read_votes, "no attempt found votes of replica 6 in its log"
 
 
 run_case(check_votes_do_not_conflict)

@@ -3,6 +3,7 @@
 import argparse
 import json
 import random
+import shutil
 import signal
 import subprocess
 import sys
@@ -28,7 +29,10 @@ def require(condition: object, message: str) -> None:
 
 
 def run_case(check: Callable[[argparse.Namespace], None]) -> None:
-    """Exit with 0 if the promise holds, 1 if it is broken, and 2 if the set-up failed."""
+    """Exit with 0 if the promise holds, 1 if it is broken, and 2 if the set-up failed.
+
+    Unless the promise holds, the temporary directory remains, with the logs of all processes.
+    """
     parser = argparse.ArgumentParser(description=sys.modules["__main__"].__doc__)
 
     def resolve(text):
@@ -40,17 +44,17 @@ def run_case(check: Callable[[argparse.Namespace], None]) -> None:
     parser.add_argument("--old-binary", type=resolve, help="vumara of an earlier release")
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    with tempfile.TemporaryDirectory(prefix="case-") as directory:
-        arguments.directory = Path(directory)
-        try:
-            check(arguments)
-        except PromiseBrokenError as error:
-            print(f"BUG: {error}")
-            sys.exit(1)
-        except Exception:
-            traceback.print_exc()
-            print("UNDECIDED: the set-up failed")
-            sys.exit(2)
+    arguments.directory = Path(tempfile.mkdtemp(prefix="case-"))
+    try:
+        check(arguments)
+    except PromiseBrokenError as error:
+        print(f"BUG: {error}\nThe logs are in {arguments.directory}")
+        sys.exit(1)
+    except Exception:
+        traceback.print_exc()
+        print(f"UNDECIDED: the set-up failed\nThe logs are in {arguments.directory}")
+        sys.exit(2)
+    shutil.rmtree(arguments.directory)
     print("HOLDS")
 
 

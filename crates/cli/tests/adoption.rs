@@ -36,7 +36,7 @@ fn start_cluster() -> LocalCluster {
     let parameters = Parameters {
         permission_lifetime_ms: 2_000,
         removal_wait_ms: 3_000,
-        ..create_parameters()
+        ..Parameters::default()
     };
     let layout = Layout::straight_line(BLOCK_COUNT);
     let mut cluster = LocalCluster::create_with_parameters(layout, 2, parameters);

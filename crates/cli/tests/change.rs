@@ -432,9 +432,7 @@ fn recovery_carries_a_split_and_a_new_key_into_the_next_epoch() {
 
 #[test]
 fn the_first_confirm_prints_less_than_the_full_window() {
-    let layout = Layout::straight_line(BLOCK_COUNT);
-    let mut cluster = LocalCluster::create_with_parameters(layout, 2, Default::default());
-    cluster.start_replicas(0..7);
+    let cluster = LocalCluster::start();
     let layout = cluster.config.load_layout().unwrap();
     layout
         .save(cluster.directory.0.join("network.json"))

@@ -83,7 +83,7 @@ fn documented_procedures_pass_rescue_split_join_and_list() {
     let parameters = Parameters {
         permission_lifetime_ms: 1,
         removal_wait_ms: 1_001,
-        ..support::create_parameters()
+        ..Parameters::default()
     };
     let layout = Layout::straight_line(8);
     let mut cluster = LocalCluster::create_with_parameters(layout.clone(), 2, parameters);

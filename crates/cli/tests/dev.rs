@@ -1,11 +1,14 @@
 //! `vumara dev` on a small railway.
 
+mod support;
+
 use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
 use serde_json::{Value, json};
+use support::test_directory::TestDirectory;
 use vumara_config::ClusterConfig;
 use vumara_launcher::PortReservations;
 use vumara_layout::{GeneratorConfig, generate_layout};
@@ -31,7 +34,7 @@ fn collect_output(directory: &Path, arguments: &str, is_success: bool) -> String
 
 #[test]
 fn creates_a_cluster_and_resumes_it_after_a_kill_on_other_ports() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = TestDirectory::new();
     let path = directory.path();
     let output = collect_output(
         path,
@@ -96,7 +99,7 @@ fn creates_a_cluster_and_resumes_it_after_a_kill_on_other_ports() {
 
 #[test]
 fn names_the_block_that_rules_out_switch_control() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = TestDirectory::new();
     let path = directory.path().join("layout.json");
     let config = GeneratorConfig {
         train_count: 2,
@@ -126,7 +129,7 @@ fn names_the_block_that_rules_out_switch_control() {
 
 #[test]
 fn leaves_a_directory_with_other_files_unchanged() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = TestDirectory::new();
     std::fs::write(directory.path().join("notes.txt"), "text").unwrap();
     let output = collect_output(directory.path(), "--data-dir . --train-count 5", false);
     assert!(output.contains("is not empty"), "{output}");
@@ -135,7 +138,7 @@ fn leaves_a_directory_with_other_files_unchanged() {
 
 #[test]
 fn base_port_sets_every_port_and_refuses_one_in_use() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = TestDirectory::new();
     let path = directory.path();
     // Below the ports that other launchers choose.
     let reserve_range = |base_port| {
@@ -168,7 +171,7 @@ fn base_port_sets_every_port_and_refuses_one_in_use() {
 
 #[test]
 fn creates_a_network_and_resumes_it() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = TestDirectory::new();
     let path = directory.path();
     let arguments = "--area-count 2 --train-count 20 --duration-s 3 --motion-speedup 50";
     for action in ["Created", "Resuming"] {

@@ -206,7 +206,7 @@ fn init_refuses_a_defective_partition_and_creates_nothing() {
 struct RunningNetwork {
     replicas: Replicas,
     config: NetworkConfig,
-    directory: tempfile::TempDir,
+    directory: support::test_directory::TestDirectory,
     _ports: PortReservations,
 }
 
@@ -238,7 +238,7 @@ impl RunningNetwork {
         Self {
             replicas: Replicas::start(Path::new(BINARY), &directories).unwrap(),
             config,
-            directory,
+            directory: directory.into(),
             _ports: ports,
         }
     }

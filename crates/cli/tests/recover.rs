@@ -375,7 +375,7 @@ fn wait_for_progress(generator: &mut LoadGenerator, is_done: impl Fn(&Progress) 
 }
 
 #[test]
-fn the_history_of_a_railway_keeps_every_promise_across_a_recovery_under_load() {
+fn the_history_of_a_railway_keeps_every_safety_promise_across_a_recovery_under_load() {
     let sizes = GeneratorConfig {
         train_count: 12,
         sensor_count: 200,

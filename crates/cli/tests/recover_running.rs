@@ -470,15 +470,13 @@ fn list_foreign_files(path: &Path, user: u32) -> Vec<String> {
     names
 }
 
-/// Only root can give files away, so any other user passes this without a check.
 #[test]
+#[ignore = "needs root"]
 fn root_leaves_files_that_the_service_user_can_use() {
     const USER: u32 = 61_234;
     let mut cluster = LocalCluster::start();
     let root = cluster.directory.0.clone();
-    if fs::metadata(&root).unwrap().uid() != 0 {
-        return;
-    }
+    assert_eq!(fs::metadata(&root).unwrap().uid(), 0, "chown needs root");
     cluster.grant_path();
     (0..7).for_each(|index| _ = cluster.stop_replica(index, Signal::KILL));
     let binary = root.join("vumara");

@@ -11,7 +11,7 @@ const DURATION_S: f64 = 4.0;
 const TIMING: &str = "at_s = 0.5; duration_s = 2.5";
 
 /// Runs the faults that `faults` describe as kind, replicas and further options.
-fn run_faults(faults: &[(&str, &str, &str)]) -> Value {
+fn run_faults(faults: &[(&str, &str, &str)]) -> support::Report {
     let tables = faults.iter().map(|(kind, replicas, options)| {
         format_fault(kind, replicas, &format!("{TIMING};{options}"))
     });
@@ -19,7 +19,7 @@ fn run_faults(faults: &[(&str, &str, &str)]) -> Value {
 }
 
 /// Asserts that the faults had an effect, and that correct service continued without an outage.
-fn assert_tolerated(faults: &[(&str, &str, &str)]) -> Value {
+fn assert_tolerated(faults: &[(&str, &str, &str)]) -> support::Report {
     let report = run_faults(faults);
     assert_service(&report);
     assert_eq!(report["reports"]["excluded"], 0);
@@ -80,9 +80,7 @@ fn forged_and_flooded_notifications_are_tolerated() {
 #[test]
 fn an_equivocating_replica_is_identified_by_a_proof_that_verifies_offline() {
     let workspace = Workspace::new(DURATION_S, &format_fault("equivocate", "0, 1", TIMING));
-    let mut command = workspace.build_run_command();
-    command.arg("--keep");
-    let report = workspace.collect_report(command);
+    let report = workspace.collect_report(workspace.build_run_command());
     assert_service(&report);
     let peers = get_node_status(&report, 4)["peers"].as_array().unwrap();
     assert!(peers[2..].iter().all(|peer| peer["equivocation"].is_null()));
@@ -252,7 +250,7 @@ fn a_fault_lasts_until_its_condition_is_met() {
 }
 
 /// Runs a fault after which service does not resume.
-fn run_without_drain(fault: &str) -> Value {
+fn run_without_drain(fault: &str) -> support::Report {
     let railway = support::SMALL_RAILWAY;
     let workspace = Workspace::from_text(&format!("duration_s = 5\ndrain_s = 1{railway}{fault}"));
     workspace.collect_report(workspace.build_run_command())

@@ -41,7 +41,7 @@ fn list_processes(workspace: &Workspace) -> Vec<(Pid, Vec<String>)> {
 /// Starts a long run, and returns once the harness, 7 replicas and a load generator exist.
 fn start_long_run(workspace: &Workspace) -> Child {
     let child = workspace
-        .build_run_command()
+        .build_command(support::RUN_ARGUMENTS)
         .stderr(Stdio::piped())
         .spawn()
         .unwrap();
@@ -52,10 +52,11 @@ fn start_long_run(workspace: &Workspace) -> Child {
 #[test]
 fn report_has_the_documented_fields_and_the_history_is_exported() {
     let workspace = Workspace::new(2.0, "");
-    let mut command = workspace.build_run_command();
+    let mut command = workspace.build_command(support::RUN_ARGUMENTS);
     command.args(["--history", "history.jsonl"]);
     let report = workspace.collect_report(command);
     assert_service(&report);
+    assert!(workspace.is_work_directory_empty());
     let positive_fields = "/requests/extended /requests/p50_ms /requests/p99_ms /requests/p999_ms \
         /requests/max_ms /reports/p50_ms /reports/p99_ms /reports/p999_ms /reports/max_ms \
         /railway/blocks_entered /replicas/6/cpu_s /replicas/6/peak_rss_bytes /replicas/6/sent_bytes \
@@ -219,4 +220,22 @@ fn two_load_shares_against_a_running_cluster_form_one_history() {
             .code(),
         Some(2)
     );
+}
+
+#[test]
+fn failed_assertion_on_a_report_saves_the_logs_of_all_replicas() {
+    let workspace = Workspace::new(0.5, "");
+    let report = workspace.collect_report(workspace.build_run_command());
+    let output_directory =
+        support::test_directory::get_saved_log_directory(workspace.directory.path());
+    drop(workspace);
+    let result = thread::spawn(move || assert!(report["replicas"].is_null())).join();
+    assert!(result.is_err());
+    let mut entries = fs::read_dir(output_directory.join("work")).unwrap();
+    let run_directory = entries.next().unwrap().unwrap().path();
+    for index in 0..7 {
+        let log = fs::read_to_string(run_directory.join(format!("replica-{index}.log"))).unwrap();
+        assert_ne!(log, "");
+    }
+    fs::remove_dir_all(output_directory).unwrap();
 }

@@ -28,6 +28,8 @@ fn run_machines(workspace: &Workspace, replica_count: usize, options: &str) -> V
              --start-unix-s {start_s} --work-directory work --report {index}.json {options}"
         );
         let mut command = workspace.build_command(&arguments);
+        // The machines without `--keep` show that the directory is otherwise removed.
+        command.args((index < replica_count - 1).then_some("--keep"));
         command.stdout(Stdio::piped()).spawn().unwrap()
     }));
     Vec::from_iter(
@@ -70,7 +72,8 @@ fn machines_apply_their_own_faults_and_check_their_own_shares() {
         assert_eq!(report["outages"][0]["heal_s"], 1.0);
         assert_ne!(report["reports"]["excluded"], 0);
     }
-    assert!(workspace.is_work_directory_empty());
+    let kept_directories = std::fs::read_dir(workspace.get_path("work")).unwrap();
+    assert_eq!(kept_directories.count(), 6);
 }
 
 #[test]

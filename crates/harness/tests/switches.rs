@@ -2,11 +2,10 @@
 
 mod support;
 
-use serde_json::Value;
 use support::{SMALL_RAILWAY, Workspace, assert_service, format_fault};
 
 /// Runs the small railway under control. `load_fields` are added to its `[load]`.
-fn run_controlled_scenario(load_fields: &str, faults: &[String]) -> Value {
+fn run_controlled_scenario(load_fields: &str, faults: &[String]) -> support::Report {
     let railway = SMALL_RAILWAY.replace(
         "[load]\n",
         &format!("control_switches = true\n[load]\nthread_count = 1\n{load_fields}\n"),

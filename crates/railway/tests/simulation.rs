@@ -314,15 +314,14 @@ fn routes_found_on_random_layouts_do_not_deadlock() {
 }
 
 #[test]
+#[ignore = "needs ../shared/layouts"]
 fn trains_run_on_third_party_layouts() {
     for (name, min_capacity) in [
         ("osrd_tiny_infra.json", 1),
         ("osrd_small_infra.json", 30),
         ("cologne-railway.osm.pbf", 1000),
     ] {
-        let Some(path) = files::find_third_party_file(name) else {
-            continue;
-        };
+        let path = files::find_third_party_file(name);
         let layout = import_layout(&path, &ImportOptions::default())
             .unwrap()
             .layout;
@@ -402,10 +401,9 @@ fn long_distance_routes_cross_the_borders_between_hubs() {
 }
 
 #[test]
+#[ignore = "needs ../shared/layouts"]
 fn found_routes_cross_the_borders_of_cologne() {
-    let Some(path) = files::find_third_party_file("cologne-railway.osm.pbf") else {
-        return;
-    };
+    let path = files::find_third_party_file("cologne-railway.osm.pbf");
     let layout = (import_layout(&path, &ImportOptions::default()).unwrap()).layout;
     let train_count = count_train_capacity(&layout).unwrap().div_ceil(8);
     let assignment = Assignment::from_weights(&layout, &[1; 3]).unwrap();

@@ -20,7 +20,8 @@ use vumara_layout::{
 use vumara_protocol::ReplicaId;
 use vumara_server::{InitOptions, ReplicaConfig, initialize_network};
 
-use crate::support::{BINARY, TIMEOUT, create_parameters};
+use crate::support::test_directory::TestDirectory;
+use crate::support::{BINARY, TIMEOUT};
 
 pub const LIFETIME: Duration = Duration::from_secs(4);
 
@@ -63,7 +64,7 @@ pub fn create_options(
         parameters: Parameters {
             permission_lifetime_ms: LIFETIME.as_millis() as u64,
             removal_wait_ms: LIFETIME.as_millis() as u64 + 1_000,
-            ..create_parameters()
+            ..Parameters::default()
         },
         ..InitOptions::new(
             layout,
@@ -85,7 +86,7 @@ pub struct RunningNetwork {
     /// Whether a change retires a block, whose sensor is then refused.
     pub has_retired_block: Arc<AtomicBool>,
     sensor_threads: Vec<JoinHandle<()>>,
-    pub directory: TempDir,
+    pub directory: TestDirectory,
     _ports: PortReservations,
 }
 
@@ -112,7 +113,7 @@ impl RunningNetwork {
             is_running: Arc::new(AtomicBool::new(true)),
             has_retired_block: Arc::default(),
             sensor_threads: Vec::new(),
-            directory,
+            directory: directory.into(),
             _ports: ports,
         };
         for area in network.config.network.area_ids() {

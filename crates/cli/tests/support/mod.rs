@@ -2,6 +2,8 @@
 
 #![allow(dead_code, reason = "each test binary uses a part of this module")]
 
+pub mod test_directory;
+
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Output};
@@ -16,6 +18,8 @@ use vumara_launcher::{ChildProcess, PortReservations, Signal, build_replica_comm
 use vumara_protocol::{REPLICA_COUNT, ReplicaId};
 use vumara_server::{InitOptions, ReplicaStatus, fetch_status, initialize_cluster};
 
+use test_directory::{TestDirectory, should_check_deadlines};
+
 pub const BINARY: &str = env!("CARGO_BIN_EXE_vumara");
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 pub const BLOCK_COUNT: u32 = 8;
@@ -24,14 +28,6 @@ pub const GRANTED_PATH: [SegmentId; 3] = [SegmentId(0), SegmentId(2), SegmentId(
 
 pub fn create_id(index: usize) -> ReplicaId {
     ReplicaId::new(index).unwrap()
-}
-
-/// Returns parameters with which no proposal expires on a slow machine.
-pub fn create_parameters() -> Parameters {
-    Parameters {
-        confirmation_window_ms: 3_600_000,
-        ..Parameters::default()
-    }
 }
 
 pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
@@ -45,7 +41,8 @@ pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
     }
 }
 
-/// Runs `vumara` in `directory` until it exits. A console's `--timeout-s` defaults to [`TIMEOUT`].
+/// Runs `vumara` in `directory` until it exits. A console's `--timeout-s` defaults to [`TIMEOUT`],
+/// unless [`should_check_deadlines`].
 pub fn run_vumara(
     directory: &Path,
     arguments: impl IntoIterator<Item = impl AsRef<OsStr>>,
@@ -55,7 +52,7 @@ pub fn run_vumara(
     let has_word = |word| arguments.iter().any(|it| it == word);
     let has_session =
         has_word("dispatch") || has_word("change") && (has_word("confirm") || has_word("sync"));
-    let timeout = (has_session && !has_prefix("--timeout-s"))
+    let timeout = (has_session && !has_prefix("--timeout-s") && !should_check_deadlines())
         .then(|| format!("--timeout-s={}", TIMEOUT.as_secs()));
     Command::new(BINARY)
         .current_dir(directory)
@@ -109,7 +106,7 @@ pub struct LocalCluster {
     /// The last epoch of which the replicas are known to have stored a batch.
     stored_epoch: Option<u32>,
     _ports: PortReservations,
-    _temporary: TempDir,
+    _temporary: TestDirectory,
 }
 
 impl LocalCluster {
@@ -119,7 +116,7 @@ impl LocalCluster {
     }
 
     pub fn create_with_layout(layout: Layout, train_count: u32) -> Self {
-        Self::create_with_parameters(layout, train_count, create_parameters())
+        Self::create_with_parameters(layout, train_count, Parameters::default())
     }
 
     pub fn create_with_parameters(
@@ -139,7 +136,6 @@ impl LocalCluster {
         let mut ports = PortReservations::default();
         let addresses = ports.reserve_replica_addresses().unwrap();
         let mut options = InitOptions::new(Arc::new(layout), train_count, addresses);
-        options.parameters = create_parameters();
         edit_options(&mut options);
         let config = initialize_cluster(temporary.path(), &options).unwrap();
         let directory = ClusterDirectory(temporary.path().to_owned());
@@ -158,7 +154,7 @@ impl LocalCluster {
             config,
             stored_epoch: None,
             _ports: ports,
-            _temporary: temporary,
+            _temporary: temporary.into(),
         }
     }
 
@@ -173,7 +169,7 @@ impl LocalCluster {
             config,
             directory,
             _ports: ports,
-            _temporary: temporary,
+            _temporary: temporary.into(),
         }
     }
 
@@ -356,20 +352,6 @@ impl LocalCluster {
             list_segments(self.connect_train().get_reply().unwrap()),
             GRANTED_PATH
         );
-    }
-}
-
-impl Drop for LocalCluster {
-    fn drop(&mut self) {
-        if std::thread::panicking() {
-            for index in 0..REPLICA_COUNT {
-                eprintln!(
-                    "replica={index}:\n{}",
-                    std::fs::read_to_string(self.get_replica_path(index, "log"))
-                        .unwrap_or_default()
-                );
-            }
-        }
     }
 }
 

@@ -2,15 +2,20 @@
 
 #![allow(dead_code, reason = "each test binary uses a part of this module")]
 
+#[path = "../../../cli/tests/support/test_directory.rs"]
+pub mod test_directory;
+
 use std::fs;
+use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
-use std::sync::{Condvar, Mutex, OnceLock};
+use std::sync::{Arc, Condvar, Mutex, OnceLock};
 
 use serde_json::Value;
-use tempfile::TempDir;
+use test_directory::{TestDirectory, should_check_deadlines};
 
 pub const HARNESS_BINARY: &str = env!("CARGO_BIN_EXE_vumara-harness");
+pub const RUN_ARGUMENTS: &str = "run scenario.toml --report report.json --work-directory work";
 
 /// A railway and a pace that 2 busy cores can carry.
 pub const SMALL_RAILWAY: &str = "
@@ -84,9 +89,23 @@ impl Drop for ClusterPermit {
     }
 }
 
+/// A run's JSON report. It owns the run's directory, so that a failed assertion prints the logs.
+pub struct Report {
+    value: Value,
+    _directory: Arc<TestDirectory>,
+}
+
+impl Deref for Report {
+    type Target = Value;
+
+    fn deref(&self) -> &Value {
+        &self.value
+    }
+}
+
 /// A directory with `scenario.toml` and an empty `work` directory.
 pub struct Workspace {
-    pub directory: TempDir,
+    pub directory: Arc<TestDirectory>,
     _permit: ClusterPermit,
 }
 
@@ -100,7 +119,7 @@ impl Workspace {
 
     pub fn from_text(scenario: &str) -> Self {
         get_product_binary();
-        let directory = tempfile::tempdir().unwrap();
+        let directory = Arc::new(TestDirectory::new());
         fs::write(directory.path().join("scenario.toml"), scenario).unwrap();
         fs::create_dir(directory.path().join("work")).unwrap();
         Self {
@@ -123,11 +142,11 @@ impl Workspace {
     }
 
     pub fn build_run_command(&self) -> Command {
-        self.build_command("run scenario.toml --report report.json --work-directory work")
+        self.build_command(&format!("{RUN_ARGUMENTS} --keep"))
     }
 
     /// Runs `command`, and returns `report.json` after checking the exit code against it.
-    pub fn collect_report(&self, mut command: Command) -> Value {
+    pub fn collect_report(&self, mut command: Command) -> Report {
         let Output {
             status,
             stdout,
@@ -141,7 +160,6 @@ impl Workspace {
         let report: Value =
             serde_json::from_slice(&fs::read(self.get_path("report.json")).unwrap()).unwrap();
         let has_passed = report["valid"] == true && report["violations"][0].is_null();
-        // Whether the deadline was met depends on the test machine's load, so either is accepted.
         let expected_code = match (has_passed, report["deadline_met"] == true) {
             (true, true) => 0,
             (true, false) => 3,
@@ -152,7 +170,10 @@ impl Workspace {
             String::from_utf8_lossy(&stdout).contains("PASSED"),
             has_passed && report["deadline_met"] == true
         );
-        report
+        Report {
+            value: report,
+            _directory: Arc::clone(&self.directory),
+        }
     }
 
     pub fn is_work_directory_empty(&self) -> bool {
@@ -172,11 +193,9 @@ pub fn format_fault(kind: &str, replicas: &str, options: &str) -> String {
 }
 
 /// Runs a scenario on the small railway, and returns its report.
-pub fn run_scenario(duration_s: f64, tables: &[String]) -> Value {
+pub fn run_scenario(duration_s: f64, tables: &[String]) -> Report {
     let workspace = Workspace::new(duration_s, &tables.concat());
-    let report = workspace.collect_report(workspace.build_run_command());
-    assert!(workspace.is_work_directory_empty());
-    report
+    workspace.collect_report(workspace.build_run_command())
 }
 
 /// Returns the reasons for invalidity, except the generator's lag, which measures the test machine.
@@ -192,8 +211,12 @@ pub fn list_invalid_reasons(report: &Value) -> Vec<&str> {
 }
 
 /// Asserts that every fault had an effect, nothing was violated, and every input was answered.
+/// If [`should_check_deadlines`], it also asserts the deadline.
 #[track_caller]
 pub fn assert_service(report: &Value) {
+    if should_check_deadlines() {
+        assert_eq!(report["deadline_met"], true);
+    }
     assert_eq!(report["violations"], serde_json::json!([]));
     assert_eq!(list_invalid_reasons(report), [""; 0]);
     for class in ["requests", "reports"] {
