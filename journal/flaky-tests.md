@@ -55,3 +55,19 @@ logging thread wrote the line for which the test waited. It now waits for a line
 - `creates_a_cluster_and_resumes_it_after_a_kill_on_other_ports` took a free port for proof that a killed replica had ended, and once found its data directory still locked. It now repeats the start while that is so.
 - `test_upgrade_keeps_every_promise_and_the_audit_log` once found the excused replica at 0.4.0. Its log ended with the start of the new program: the harness of 0.4.0 takes a replica without a status for down, and had ended the run.
   In that case the test now starts the replica with the old program, and requires the new release to run. That was tried on the failed run's files. Neither change had a second reader.
+
+## Verdicts on the unconfirmed causes
+
+These ran on release builds at a load average of 150 to 360 on 32 cores. A failed test now [keeps and prints its logs](bugs/bug-loosened-process-tests.md).
+
+| Test | Experiment | Verdict |
+|---|---|---|
+| `trains_pass_moved_and_failed_switches_*` | A like scenario without liars had 35 movements and 3 repairs in 25 s with a round trip of 400 ms to the devices, and none with 1,000 ms, although every report was answered. | Answers over 1 s suffice for the failure, by rule 31. Not changed. |
+| `one_thread_serves_many_trains_*` | It passed in 5 s while its replicas ran for 50 ms of every 150, and timed out with 50 ms of every 550. | Slow replicas suffice. By reading, an area then counts as silent, which ends each attempt. `opposing_trains_share_single_track_*` needs the same attempts, and was not tried. |
+| `removal_stops_the_train_next_door_*` | Pausing 3 replicas for 8.5 s during the second console's call gave an expiry 11 s before its batch. `keys_are_replaced_while_*` failed once with "the proposal was delayed", and its logs showed `no_quorum` and links going down, at a load average of 358. | The third guess holds: a call of over 7 s confirms nothing. That is safe, and the console says so. |
+| Any two consoles just after the first start | A pause of 3 s between them ended the window in 1 of 4 runs, with a window of 60 s and of 1 h alike. | The window's length is irrelevant, so the tests have 60 s again. By reading, a replica whose first set follows the proposal counts as restarted. |
+| `test_recovery_follows_a_replaced_key_and_an_upgrade` | It passed in 195 s, at a load average of about 270. | Not reproduced. Slow ticks remain the guess. |
+| `console_and_audit_continue_*`, `power_loss_of_one_area_*`, `stop_of_a_dead_area_*`, `one_area_recovers_while_*`, `a_sensor_that_has_adopted_*`, `an_upgraded_cluster_recovers_*`, `shares_of_a_network_merge_*` | One run of each passed. | Not reproduced. `recover` still refuses an epoch without a batch. |
+| The 19 failures of `a9d97a82`, and three single events of the harness | None: their names or texts are lost. | Unknown |
+
+A first guess was that the default window itself loses proposals: 2 of 6 confirmations failed with 60 s, and none with 1 h. A second run, of both windows at once, had 1 failure in 20 with each.
