@@ -26,4 +26,4 @@ No certificate names the program of a recovery or of a pin. So each replica also
 
 ## Results
 
-The 15 scripts of the testers hold; 10 had failed. The first 12 drawn sequences of 12 steps had one failure, which the [bug's entry](bugs/bug-wrong-program-after-missed-steps.md) describes.
+The 15 scripts of the testers hold; 10 had failed. The first 12 drawn sequences of 12 steps had one failure, which the [bug's entry](bugs/bug-wrong-program-after-missed-steps.md) describes. After its fix, 16 of 16 passed.

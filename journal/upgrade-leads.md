@@ -12,7 +12,10 @@
 | With a long checkpoint interval, `prepare --release` gives up before the trials | It changes nothing and can be repeated, and `stage` waits for the trial. The message now names the cause. |
 | `stage` waited for 3 minutes on a liar's machine | It ends after 300 s with the cause. A correct replica tries the program once it answers devices. |
 | `exec` restores the default of SIGPIPE while other threads run | True by reading, and not preventable without `unsafe`. The record is then synced, so it is a crash, which an upgrade survives. |
-| An interrupted step 2 of a recovery leaves a directory that blocks its repetition | Fixed: the message says that nothing in it is signed, and to delete it. |
+| An interrupted step 2 of a recovery leaves a directory that blocks its repetition | Fixed: the message says whether to delete it, or to complete it with `recover sign`. A signed epoch is never built again, since it may have run. |
+| A changed digit in `observer.key` replaces the good copy in a backup | Fixed: a key that nearly equals the saved one is refused. `an_observers_key_with_a_changed_digit_is_refused_but_another_key_is_saved` |
+| An old backup of a replica readmits an observer that was revoked since | True by reading. Revocations are local settings, which no peer serves. The manual now asks for a backup after each change of them, and `restore` prints the list. |
+| Once retention deletes the last saved segment, every update is refused | True by reading, and intended: the backup cannot tell that log from another. It loses nothing, and the message asks for another `--output`. |
 | A recovery omits the stops of an earlier one | Fixed earlier: it lists them. |
 | "No answer is lost" for plain data directories, whose replicas may have run on | Fixed: the sentence then has that condition. |
 | A collected replica that moves to a new machine cannot be installed | The key file can be moved, so no new signature is needed. The message and step 2 now say so. |

@@ -206,6 +206,11 @@ fn an_update_keeps_the_public_files_of_an_earlier_epoch() {
     );
     fs::remove_dir_all(root.join("epoch-1")).unwrap();
     assert!(expect_success(root, &line).contains("unless a replica has run since"));
+    assert_refused(&run_line(root, &line), &["recover sign"]);
+    expect_success(
+        root,
+        "recover sign --recovery-key recovery-0.key --recovery-key recovery-1.key epoch-1",
+    );
     install_epoch(root, "epoch-1");
 
     expect_success(root, "backup . --output new");

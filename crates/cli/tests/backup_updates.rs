@@ -138,6 +138,29 @@ fn another_replicas_key_and_outdated_records_are_refused() {
     );
 }
 
+#[test]
+fn an_observers_key_with_a_changed_digit_is_refused_but_another_key_is_saved() {
+    let cluster = LocalCluster::create();
+    let root = &cluster.directory.0;
+    let (path, backup) = (root.join("observer.key"), "backup . --output saved");
+    expect_success(root, backup);
+    let text = fs::read_to_string(&path).unwrap();
+    let key_index = text.find("keys = [").unwrap();
+    let key_index = key_index + text[key_index..].find('"').unwrap() + 1;
+    for index in [key_index, text.find("observer = ").unwrap() + 11] {
+        let mut bytes = text.clone().into_bytes();
+        bytes[index] = if bytes[index] == b'1' { b'2' } else { b'1' };
+        fs::write(&path, bytes).unwrap();
+        assert_refused(&run_line(root, backup), &["only a few digits"]);
+    }
+    fs::remove_file(&path).unwrap();
+    expect_success(
+        root,
+        "keys issue --cluster . --observer 1 --output observer.key",
+    );
+    expect_success(root, backup);
+}
+
 /// Its segments end at the first checkpoint after a sixteenth of `max_log_mib`.
 fn start_observer(root: &Path, max_log_mib: u32) -> ChildProcess {
     let mut command = Command::new(BINARY);

@@ -148,6 +148,7 @@ pub fn recover_cluster(
     options: &RecoveryOptions,
     output_directory: &Path,
 ) -> Result<RecoveryReport> {
+    output::check_output_directory(output_directory)?;
     let read_survivor = |path: &PathBuf| Survivor::read(path, old_cluster);
     let mut survivors: Vec<_> =
         (options.survivors.iter().map(read_survivor)).collect::<Result<_>>()?;

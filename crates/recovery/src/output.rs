@@ -33,6 +33,28 @@ pub(super) struct EpochOutput<'a> {
     pub record: RecoveryRecord,
 }
 
+/// Fails if an earlier run has written to `output_directory`, and says how to continue it.
+pub(super) fn check_output_directory(output_directory: &Path) -> Result<()> {
+    let path = output_directory.display();
+    ensure!(
+        !output_directory
+            .join(ClusterDirectory::CLUSTER_FILE)
+            .exists(),
+        "{path} is not empty. If an interrupted command has written that epoch, `vumara recover sign \
+         --recovery-key FILE {path}` completes it. To get its printed steps too, build another with a new \
+         --output and a higher --epoch"
+    );
+    let mut entries = fs::read_dir(output_directory)
+        .into_iter()
+        .flatten()
+        .flatten();
+    ensure!(
+        !entries.any(|entry| entry.file_name().to_string_lossy().starts_with(".init-")),
+        "{path} is from an interrupted command, and nothing in it is signed: delete it, and repeat this one"
+    );
+    Ok(())
+}
+
 impl EpochOutput<'_> {
     /// Creates `output_directory`, with a manifest that has no signature yet.
     pub fn write_files(
@@ -40,19 +62,6 @@ impl EpochOutput<'_> {
         mut provisioning: Option<ProvisioningFile>,
         output_directory: &Path,
     ) -> Result<ClusterConfig> {
-        let has_staging_directory = (fs::read_dir(output_directory)
-            .into_iter()
-            .flatten()
-            .flatten())
-        .any(|entry| entry.file_name().to_string_lossy().starts_with(".init-"));
-        ensure!(
-            !has_staging_directory
-                || output_directory
-                    .join(ClusterDirectory::CLUSTER_FILE)
-                    .exists(),
-            "{} is from an interrupted command, and nothing in it is signed: delete it, and repeat this one",
-            output_directory.display()
-        );
         create_cluster_directory(output_directory, |staging| {
             write_public_files(staging, self.cluster, self.layout, self.genesis)?;
             if let Some((log, manifest)) = self.log.zip(self.cluster.create_manifest()) {

@@ -2,6 +2,7 @@
 //! and none may know less than the copy that it replaces.
 
 use std::fs;
+use std::iter::zip;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
@@ -16,6 +17,18 @@ use super::{
     OBSERVER_KEY_FILE, PROVISIONING_FILE, RECORDS_FILE, REPLICA_FILE, REPLICA_KEY_FILE,
     format_earlier_name, list_epoch_file_names,
 };
+
+/// The file has no checksum. A key that was issued again is equal to the saved one, or unrelated.
+fn is_damaged_copy(keys: &ObserverKeys, saved: &ObserverKeys) -> bool {
+    let list_keys = |it: &ObserverKeys| {
+        let wrapping_key = it.wrapping_key.map(|key| key.0.0.to_vec());
+        Vec::from_iter(it.keys.iter().map(|key| key.0.to_vec()).chain(wrapping_key))
+    };
+    zip(list_keys(keys), list_keys(saved)).any(|(key, saved_key)| {
+        let equal_count = zip(&key, &saved_key).filter(|(a, b)| a == b).count();
+        2 * equal_count > key.len() && (key != saved_key || keys.observer != saved.observer)
+    })
+}
 
 impl Update<'_> {
     fn add_expected_file(&mut self, name: &str, source: &Path) -> Result<()> {
@@ -154,7 +167,14 @@ impl Update<'_> {
     pub fn add_key_files(&mut self, cluster: &ClusterConfig, directory: &Path) -> Result<()> {
         let observer_file = directory.join(OBSERVER_KEY_FILE);
         if observer_file.exists() {
-            ObserverKeys::load(&observer_file, cluster.cluster_id)?;
+            let keys = ObserverKeys::load(&observer_file, cluster.cluster_id)?;
+            if let Some(saved) = self.find_intact_file(OBSERVER_KEY_FILE) {
+                ensure!(
+                    !is_damaged_copy(&keys, &ObserverKeys::load(&saved, cluster.cluster_id)?),
+                    "{} is damaged: it differs from the saved one in only a few digits",
+                    observer_file.display()
+                );
+            }
         }
         self.add_expected_file(OBSERVER_KEY_FILE, &observer_file)?;
 

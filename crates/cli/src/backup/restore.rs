@@ -340,6 +340,13 @@ pub fn run_restore(arguments: RestoreArguments) -> Result<()> {
         arguments.output.display(),
         cluster.epoch
     )?;
+    if let Some(config) = &replica {
+        writeln!(
+            output,
+            "Its {REPLICA_FILE} has revoked_observers={:?}. Add any that were revoked since the backup.",
+            Vec::from_iter(&config.revoked_observers)
+        )?;
+    }
     if replica.is_some() && !arguments.keep_data {
         writeln!(
             output,
