@@ -41,7 +41,7 @@ class Block:
     valid_until_ms: int = 0
     """Until when the front may be in it."""
     is_unproven: bool = False
-    """A reply has left it unconfirmed, and no earlier permission lasts."""
+    """It is older than a registration, or unconfirmed while no earlier permission lasts."""
 
 
 @dataclass
@@ -142,6 +142,8 @@ class PermissionModel:
         segments = range(rear, -1, -2) if rear % 2 else range(rear, 2 * len(LENGTHS_M), 2)
         self.path, self.requested_ms = list(segments[: self.random.randint(2, 6)]), self.now_ms
         is_registration = self.random.random() < 0.08 and all(it.is_open for it in self.areas)
+        for block in self.blocks.values():
+            block.is_unproven |= is_registration
         self.make_call("send_registration" if is_registration else "send_move", *self.path)
 
     def retain_blocks(self, area, path):
@@ -265,7 +267,8 @@ class PermissionModel:
             is_usable = block and not block.state.is_stopped
             if segment in occupied[:-1] and len(self.areas) > 1:
                 # The line has no line speeds, so the limits of the other direction apply.
-                is_usable = is_usable and not block.is_unproven
+                is_current = block and self.now_ms < block.valid_until_ms
+                is_usable = is_usable and (is_current or not block.is_unproven)
             else:
                 is_usable = is_usable and block.state.segment == segment
                 is_usable = is_usable and self.now_ms < block.valid_until_ms

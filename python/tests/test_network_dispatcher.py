@@ -107,6 +107,17 @@ def test_lift_ends_only_the_restriction_that_its_sender_saw(railway):
         assert list_statuses(results) == [APPLIED]
 
 
+def test_timeout_before_the_first_probe_takes_no_session_back(railway):
+    earlier, later = (create_dispatcher(railway, 1) for _ in range(2))
+    query = {0: commands.ShowTrain(0)}
+    for dispatcher in (earlier, later):
+        assert list_statuses(dispatcher.send_commands(query, TIMEOUT_S)) == [APPLIED]
+    for expected, timeout_s in [(AreaStatus.UNKNOWN, 0.5), (AreaStatus.NOT_SENT, 2)]:
+        assert list_statuses(earlier.send_commands(query, timeout_s)) == [expected]
+    assert list_statuses(later.send_commands(query, 0)) == [AreaStatus.UNKNOWN]
+    assert list_statuses(later.send_commands(query, TIMEOUT_S)) == [APPLIED]
+
+
 def test_areas_take_turns_under_a_low_file_limit(railway, monkeypatch):
     monkeypatch.setattr(resource, "getrlimit", lambda _: (32, 32))
     open_counts = []

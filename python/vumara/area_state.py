@@ -6,7 +6,7 @@ Links stand for their blocks here. Segments 2k and 2k + 1 are the two directions
 from dataclasses import dataclass, field, replace
 from enum import Enum, auto
 
-from .area_train import AreaTrain
+from .area_train import AreaTrain, SessionId
 from .layout import Topology
 from .movement import (
     Accepted,
@@ -62,7 +62,7 @@ class Deregistration(Enum):
     REQUESTED = auto()
     """No area has answered it. The process may be fenced, so a later one must not inherit it."""
     CONFIRMED = auto()
-    """Another area has answered it."""
+    """Another area has answered it. An earlier process stored it only if no other has followed."""
     RESTORED = auto()
     """An earlier process stored it. It ends if the train holds a block: it may be running."""
 
@@ -88,6 +88,8 @@ class AreaState:
     border_link: int | None = None
     """The last one at a border that the application has named."""
     deregistration: Deregistration | None = None
+    stored_session: SessionId | None = None
+    """The session that the restored state belongs to, until this process has opened one."""
     deferred_registration: Register | None = None
     """The area's share of the application's registration, while it waits for `deregistration`."""
     part_state: PartState = PartState.OBSTRUCTED
@@ -194,7 +196,8 @@ class AreaState:
 
     def judge_reversed_segment(self, segment: int) -> BlockPermission | None:
         """Judge a `segment` whose reverse is known, from which only its line speed differs."""
-        known, topology = self.train.permission.known_blocks.get(segment // 2), self.topology
+        reverse = self.train.permission.judge_segment(segment ^ 1, (), self.train.read_clock_ms())
+        known, topology = reverse.state if reverse else None, self.topology
         if not known or not topology or topology.digest != self.train.cluster.layout_digest:
             return None
         limits_kmh = (known.speed_limit_kmh, topology.line_speeds_kmh.get(segment))

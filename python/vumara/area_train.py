@@ -1,6 +1,7 @@
 """A train's session with one area of a network. This module performs no I/O."""
 
 from collections.abc import Callable
+from typing import NamedTuple
 
 from .borsh import decode_value
 from .config import Cluster, DeviceKeys
@@ -8,7 +9,15 @@ from .device import DeviceContext, PendingInput
 from .movement import Enter, Request, TrainReply
 from .permission import Lease
 from .train import BaseTrain
-from .wire import Answer
+from .wire import Answer, SessionOutcome
+
+
+class SessionId(NamedTuple):
+    """Names one session of a device in one cluster. The default precedes the first one."""
+
+    epoch: int = 0
+    generation: int = 0
+    number: int = 0
 
 
 class AreaTrain(BaseTrain):
@@ -24,6 +33,8 @@ class AreaTrain(BaseTrain):
         """Called when the area has begun an epoch."""
         self.reply_count = 0
         """How many replies were certified, also to superseded requests."""
+        self.opened_session: SessionId | None = None
+        """The last one that this process has opened."""
         # The lease of the application's newest request, for all requests until its next one.
         self._application_lease = Lease()
         self._requested_ms = 0
@@ -67,5 +78,9 @@ class AreaTrain(BaseTrain):
     def _handle_answer(self, answered: PendingInput, answer: Answer) -> None:
         super()._handle_answer(answered, answer)
         assert self.reply is not None
+        if answer.outcome == SessionOutcome.SESSION_OPENED:
+            self.opened_session = SessionId(
+                self.cluster.epoch, self.keys.generation, answer.session
+            )
         self.reply_count += 1
         self.handle_reply(self.reply)

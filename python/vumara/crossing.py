@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 from itertools import dropwhile, pairwise, takewhile
 
 from .area_state import SILENCE_MS, AreaState, Deregistration, PartState
-from .area_train import AreaTrain
+from .area_train import AreaTrain, SessionId
 from .layout import Topology
 from .movement import (
     Claim,
@@ -91,6 +91,15 @@ class Planner:
         """Return whether `area` lacks a deregistration that another has, which must be stored."""
         return self.areas[area].deregistration not in (None, Deregistration.REQUESTED)
 
+    def restore_session(self, index: int, session: SessionId) -> None:
+        """Let an area's first open tell whether the restored state may be of an earlier journey."""
+        self.areas[index].stored_session = session
+
+    def get_last_session(self, index: int) -> SessionId:
+        """Return the last session that this process has opened in an area, or the restored one."""
+        area = self.areas[index]
+        return area.train.opened_session or area.stored_session or SessionId()
+
     def restore_blocks(self, area: int, blocks: Iterable[HeldBlock]) -> None:
         """Adopt what an earlier process last knew of its blocks in `area`, until that answers."""
         known_blocks = {block.segment // 2: block for block in blocks}
@@ -113,6 +122,8 @@ class Planner:
         self._replace_path(path, None)
         self._end_attempt()
         for index, area in self.areas.items():
+            # A removal may have ended the journey in an area that the train cannot reach.
+            area.train.permission.invalidate_known_blocks()
             if segments := tuple(segment for each, segment in path if each == index):
                 area.train.start_lease()
                 area.deferred_registration = Register(segments)
@@ -204,8 +215,22 @@ class Planner:
             self._end_attempt()
         self.areas[index].record_recovery()
 
+    def _check_stored_session(self, area: AreaState, reply: TrainReply) -> None:
+        """The journey is the same if the area's first session directly follows the stored one."""
+        stored, opened, area.stored_session = area.stored_session, area.train.opened_session, None
+        if stored is None or opened is None:
+            return
+        if stored == opened._replace(number=opened.number - 1):
+            if area.deregistration is Deregistration.RESTORED:
+                area.deregistration = Deregistration.CONFIRMED
+        elif reply.authority:
+            for state in self.areas.values():
+                if state.train.opened_session is None:
+                    state.train.permission.invalidate_known_blocks()
+
     def _handle_reply(self, index: int, reply: TrainReply) -> None:
         area, parts = self.areas[index], self._part_segments
+        self._check_stored_session(area, reply)
         is_new = area.deregistration is Deregistration.REQUESTED
         if is_new and area.train.request == Deregister() and reply.outcome != Described():
             for state in self.areas.values():

@@ -2,17 +2,20 @@
 
 Each has its own file, which is written atomically after its predecessor. So processes that share a
 directory need no lock, and none can shorten the chain that another has stored. An empty file states
-that the area is stopping a network's train, and another has the last known state of its blocks.
+that the area is stopping a network's train, and others have its deregistration, the last known
+state of its blocks, and the session that these belong to.
 """
 
 import contextlib
 import logging
 import os
 import secrets
+import struct
 from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
+from .area_train import SessionId
 from .borsh import decode_value, encode_value
 from .chain import follow_link
 from .config import Cluster
@@ -26,6 +29,7 @@ PROBE_BYTES = 4_096
 """A smaller file may fit into the metadata of a full file system."""
 BLOCKS_LABEL = b"vumara stored blocks 1"
 """A file of blocks has this hash of their encoding, and then the encoding."""
+SESSION_FORMAT = struct.Struct("<IHI")
 FAILURE_WARNINGS = {
     ".link": "a restart would trust replaced keys until this link is stored",
     ".manifest": "sensors do not report, and a restart would trust the previous epoch, until this"
@@ -33,6 +37,7 @@ FAILURE_WARNINGS = {
     ".stop": "a restart would not know whether the area is stopping the train",
     ".deregistration": "a restart would not deliver the train's deregistration to the area",
     ".blocks": "a restart would not know the blocks under the train's rear",
+    ".session": "a restart would take the train's stored state to be of an earlier journey",
     ".replacement": "a restart would trust replaced recovery keys until this file is stored",
 }
 
@@ -54,6 +59,16 @@ def has_stop_file(file: Path) -> bool:
     except OSError as error:
         return not isinstance(error, FileNotFoundError)
     return True
+
+
+def read_session_file(file: Path) -> SessionId | None:
+    """Return what `LinkWriter.save_session` has stored. A damaged file names no opened session."""
+    try:
+        return SessionId(*SESSION_FORMAT.unpack(file.read_bytes()))
+    except FileNotFoundError:
+        return None
+    except (OSError, struct.error):
+        return SessionId()
 
 
 def read_blocks_file(file: Path) -> tuple[HeldBlock, ...]:
@@ -128,8 +143,12 @@ class LinkWriter:
             )
 
     def save_stop(self, file: Path, is_stopping: bool, now_ms: int) -> None:
-        """Start to create or delete the result of `find_stop_file`, or a deregistration's file."""
+        """Start to create or delete the result of `find_stop_file`."""
         self._save_train_file(file, b"" if is_stopping else None, now_ms)
+
+    def save_session(self, file: Path, session: SessionId | None, now_ms: int) -> None:
+        """Start to store `session` in `file`, or to delete that for `None`."""
+        self._save_train_file(file, SESSION_FORMAT.pack(*session) if session else None, now_ms)
 
     def save_blocks(self, file: Path, blocks: tuple[HeldBlock, ...], now_ms: int) -> None:
         """Start to store `blocks` in `file`. A failed write leaves no earlier ones."""
@@ -187,8 +206,8 @@ class LinkWriter:
 
 
 def _write_train_file(file: Path, content: bytes | None) -> None:
-    # Outdated blocks must not outlive a failed write. An empty file is a marker, and must.
-    if content != b"":
+    # Outdated blocks must not outlive a failed write. A stop or a deregistration must.
+    if content is None or file.suffix == ".blocks":
         with contextlib.suppress(FileNotFoundError):
             file.unlink()
             _sync_directory(file.parent)

@@ -115,9 +115,18 @@ class _AreaConsole(Client):
     called_ms = 0
     """The time of the application's call, at which its commands are dated."""
     has_failed = False
+    _has_opened = False
 
-    def is_taken_over(self) -> bool:
-        return self.dispatcher is not None and self.dispatcher.is_taken_over
+    def has_session(self) -> bool:
+        dispatcher = self.dispatcher
+        return dispatcher is not None and dispatcher.is_open and not dispatcher.is_taken_over
+
+    def may_regain_session(self) -> bool:
+        """Return whether it has had a session, and the area has not refused it since."""
+        dispatcher = self.dispatcher
+        if dispatcher is None or dispatcher.is_revoked or dispatcher.has_layout_mismatch:
+            return False
+        return self._has_opened
 
     def get_index(self) -> int:
         """Return the dispatcher's index in this area, by inverting `Cluster.compute_device`."""
@@ -144,6 +153,7 @@ class _AreaConsole(Client):
         dispatcher = self.dispatcher
         yield from self.await_condition(lambda: not dispatcher.is_waiting)
         dispatcher.check_session()
+        self._has_opened, self.has_failed = True, False
 
     def send_once(self, command: Command) -> _Steps[AreaResult]:
         dispatcher = self.dispatcher
@@ -473,7 +483,11 @@ class NetworkDispatcher:
         try:
             while True:
                 for area in islice(queued, max_open_count - len(pending)):
-                    if is_stop and area in self._consoles and self._consoles[area].is_taken_over():
+                    if (
+                        is_stop
+                        and area in self._consoles
+                        and not self._consoles[area].has_session()
+                    ):
                         self._close_console(area)
                     pending[area] = self._serve_area(area, execute, timeout_s, called_ms)
                 if not pending:
@@ -512,7 +526,10 @@ class NetworkDispatcher:
         except (TimeoutError, VumaraError) as error:
             result = AreaResult(failure_status, error=error)
         # The next session keeps an unanswered command from executing later.
-        if area in self._consoles and not self._consoles[area].is_taken_over():
+        failed = self._consoles.get(area)
+        if failed and failed.dispatcher and failed.may_regain_session():
+            failed.dispatcher.abandon_command()
+        else:
             self._close_console(area)
         return result
 

@@ -9,14 +9,14 @@ from pathlib import Path
 from typing import Self
 
 from .area_state import AreaState, Deregistration
-from .area_train import AreaTrain
+from .area_train import AreaTrain, SessionId
 from .client import DEFAULT_TIMEOUT_S, Client, poll_clients, read_monotonic_ms
 from .config import DeviceKeys
 from .crossing import NetworkBlock, Planner
 from .device import Clock
 from .errors import ConfigError, EncodingError
 from .layout import compute_distance_m
-from .link_store import find_stop_file, has_stop_file, read_blocks_file
+from .link_store import find_stop_file, has_stop_file, read_blocks_file, read_session_file
 from .movement import MAX_PATH_LENGTH, HeldBlock, TrainReply
 from .network import Area, Network, NetworkSegment
 from .train import collect_marks
@@ -29,7 +29,8 @@ EPOCH_CHECK_DURATION_MS = 3_000
 class _AreaClient(Client):
     _stop_file: Path | None = None
     _has_saved_stop = False
-    _has_saved_deregistration = False
+    _saved_deregistration: SessionId | None = None
+    _saved_session: SessionId | None = None
     _saved_blocks: tuple[HeldBlock, ...] = ()
 
     def add_area_train(self, train: int, area: Area) -> AreaTrain | None:
@@ -58,18 +59,29 @@ class _AreaClient(Client):
             self._saved_blocks = read_blocks_file(self._stop_file.with_suffix(".blocks"))
         return self._saved_blocks
 
-    def load_deregistration(self) -> bool:
-        """Return whether the area had yet to accept a deregistration of that train."""
+    def load_deregistration(self) -> SessionId | None:
+        """Return the session of a deregistration of that train that the area had yet to answer."""
         file = self._stop_file and self._stop_file.with_suffix(".deregistration")
-        self._has_saved_deregistration = file is not None and has_stop_file(file)
-        return self._has_saved_deregistration
+        self._saved_deregistration = read_session_file(file) if file else None
+        return self._saved_deregistration
 
-    def save_deregistration(self, is_pending: bool) -> None:
-        """Store whether the area has yet to accept a deregistration of that train."""
-        if self._stop_file and is_pending != self._has_saved_deregistration:
-            self._has_saved_deregistration = is_pending
+    def load_session(self) -> SessionId:
+        """Return the session that the files of that train belong to."""
+        file = self._stop_file and self._stop_file.with_suffix(".session")
+        return (file and read_session_file(file)) or SessionId()
+
+    def save_deregistration(self, session: SessionId | None) -> None:
+        """Store the last `session` while the area has yet to answer a deregistration."""
+        if self._stop_file and session != self._saved_deregistration:
+            self._saved_deregistration = session
             file = self._stop_file.with_suffix(".deregistration")
-            self._link_writer.save_stop(file, is_pending, self._clock())
+            self._link_writer.save_session(file, session, self._clock())
+
+    def save_session(self, session: SessionId | None) -> None:
+        """Store the last `session` that this process has opened, if any."""
+        if self._stop_file and session not in (None, self._saved_session):
+            file, self._saved_session = self._stop_file.with_suffix(".session"), session
+            self._link_writer.save_session(file, session, self._clock())
 
     def save_stop(self, is_stopping: bool | None) -> None:
         """Store whether the area is stopping that train, unless that is unknown."""
@@ -128,8 +140,10 @@ class NetworkTrain:
                 self._planner.restore_stop(area)
             if area in self._trains:
                 self._planner.restore_blocks(area, client.load_blocks())
-                if client.load_deregistration():
+                # It has its own session: a process that only this area has fenced can store one.
+                if session := client.load_deregistration():
                     self._planner.restore_deregistration(area)
+                self._planner.restore_session(area, session or client.load_session())
         self._connected_areas = set(self._trains)
         self._has_requested = False
         # By area, when it was last needed.
@@ -172,6 +186,7 @@ class NetworkTrain:
         if not path:
             raise EncodingError("path of a registration must not be empty")
         self._planner.register_path(self._check_path(path))
+        self._save_blocks()
         self._has_requested = True
 
     def send_move(
@@ -237,12 +252,17 @@ class NetworkTrain:
         reply_count = self._count_replies()
         poll_clients(clients, self._selector, self._clock, timeout_s)
         # A fenced process gets no reply, and so overwrites no blocks that its successor stores.
-        is_answered = self._count_replies() > reply_count
+        if self._count_replies() > reply_count:
+            self._save_blocks()
+        for area, train in self._trains.items():
+            client, session = self._clients[area], self._planner.get_last_session(area)
+            client.save_stop(self._planner.find_stop_to_store(area))
+            client.save_deregistration(session if self._planner.is_deregistering(area) else None)
+            client.save_session(train.opened_session)
+
+    def _save_blocks(self) -> None:
         for area in self._trains:
-            self._clients[area].save_stop(self._planner.find_stop_to_store(area))
-            self._clients[area].save_deregistration(self._planner.is_deregistering(area))
-            if is_answered:
-                self._clients[area].save_blocks(self._planner.list_blocks_to_store(area))
+            self._clients[area].save_blocks(self._planner.list_blocks_to_store(area))
 
     def _count_replies(self) -> int:
         return sum(train.reply_count for train in self._trains.values())

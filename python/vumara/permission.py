@@ -147,6 +147,11 @@ class Permission:
             for block in self._blocks
         )
 
+    def invalidate_known_blocks(self) -> None:
+        """Make each block's last known state a stop, until the reply to a request replaces it."""
+        blocks = self.known_blocks.items()
+        self.known_blocks = {link: replace(it, is_stopped=True) for link, it in blocks}
+
     def retain_blocks(self, path: Sequence[int]) -> None:
         """Rule 11.1: rely only on the leading held blocks of `path`, before it is transmitted.
 

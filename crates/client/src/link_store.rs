@@ -1,6 +1,6 @@
 //! Stores the links and manifests that a client has verified, so that it trusts no replaced key and no
 //! earlier epoch after a restart. It also stores which of a network's trains the area is stopping or
-//! has yet to deregister, and the last known state of their blocks.
+//! has yet to deregister, the last known state of their blocks, and the sessions that these belong to.
 //!
 //! Each has its own file, which is written atomically after its predecessor. So processes that
 //! share a directory need no lock, and none can shorten the chain that another has stored.
@@ -17,6 +17,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{collections::BTreeMap, collections::VecDeque, fs};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use vumara_authority::{Encoding, HeldBlock};
 use vumara_change::SignedLink;
 use vumara_config::{
@@ -31,16 +32,38 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A file of blocks has this hash of their encoding, and then the encoding. The label states the version.
 const BLOCKS_DOMAIN: HashDomain = HashDomain::new("vumara stored blocks 1");
 
+/// Names one session of a device in one cluster. The default precedes the first one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SessionId {
+    /// The cluster's epoch.
+    pub epoch: u32,
+    /// The generation of the device's keys.
+    pub generation: u16,
+    /// The session's number.
+    pub number: u32,
+}
+
+impl SessionId {
+    fn encode(self) -> Vec<u8> {
+        borsh::to_vec(&self).expect("a vector accepts all bytes")
+    }
+
+    /// A damaged file names no session that a process has had.
+    fn decode(bytes: &[u8]) -> Self {
+        borsh::from_slice(bytes).unwrap_or_default()
+    }
+}
+
 enum PendingWrite {
     Link {
         path: PathBuf,
         encoding: Vec<u8>,
     },
     Statement(SignedStatement),
-    /// An empty file exists while a stop applies, or while a deregistration is pending.
+    /// The file of a stop, a deregistration or a session. `None` deletes it.
     Marker {
         path: PathBuf,
-        exists: bool,
+        content: Option<Vec<u8>>,
     },
     /// The file exists unless there are none.
     Blocks {
@@ -58,7 +81,7 @@ pub struct LinkStore {
     /// writer was given.
     saved_number: u32,
     /// What the writer was last given for each train, and each extension of a marker's file.
-    saved_markers: BTreeMap<(DeviceId, &'static str), bool>,
+    saved_markers: BTreeMap<(DeviceId, &'static str), Option<Vec<u8>>>,
     saved_blocks: BTreeMap<DeviceId, Vec<HeldBlock>>,
     /// Starts with the first write.
     writer: Option<(Sender<PendingWrite>, JoinHandle<()>)>,
@@ -141,11 +164,21 @@ impl LinkStore {
         (self.directory).join(format!("{}-{train}.{extension}", client.get_cluster().id))
     }
 
-    /// A file that cannot be examined counts as present.
-    fn has_marker(&mut self, client: &Client, train: DeviceId, extension: &'static str) -> bool {
+    /// A file that cannot be read counts as present and empty.
+    fn load_marker(
+        &mut self,
+        client: &Client,
+        train: DeviceId,
+        extension: &'static str,
+    ) -> Option<&[u8]> {
         let path = self.get_train_path(client, train, extension);
-        *(self.saved_markers.entry((train, extension)))
-            .or_insert_with(|| path.try_exists().unwrap_or(true))
+        let read_file = || match fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            result => Some(result.unwrap_or_default()),
+        };
+        (self.saved_markers.entry((train, extension)))
+            .or_insert_with(read_file)
+            .as_deref()
     }
 
     fn save_marker(
@@ -153,19 +186,21 @@ impl LinkStore {
         client: &Client,
         train: DeviceId,
         extension: &'static str,
-        exists: bool,
+        content: Option<Vec<u8>>,
     ) -> io::Result<()> {
-        if self.saved_markers.insert((train, extension), exists) == Some(exists) {
+        if self.saved_markers.get(&(train, extension)) == Some(&content) {
             return Ok(());
         }
+        self.saved_markers
+            .insert((train, extension), content.clone());
         let path = self.get_train_path(client, train, extension);
-        self.queue_write(client, PendingWrite::Marker { path, exists })
+        self.queue_write(client, PendingWrite::Marker { path, content })
     }
 
     /// Returns whether the area of `client` was stopping `train` when an earlier process ended, or
     /// may have been because the file cannot be examined.
     pub fn has_stop(&mut self, client: &Client, train: DeviceId) -> bool {
-        self.has_marker(client, train, "stop")
+        self.load_marker(client, train, "stop").is_some()
     }
 
     /// Stores whether the area of `client` is stopping `train`, like a link.
@@ -175,22 +210,42 @@ impl LinkStore {
         train: DeviceId,
         is_stopping: bool,
     ) -> io::Result<()> {
-        self.save_marker(client, train, "stop", is_stopping)
+        self.save_marker(client, train, "stop", is_stopping.then(Vec::new))
     }
 
-    /// Like [`Self::has_stop`], for a deregistration that the area had not accepted.
+    /// Like [`Self::has_stop`], for a deregistration that the area had not answered.
     pub fn has_deregistration(&mut self, client: &Client, train: DeviceId) -> bool {
-        self.has_marker(client, train, "deregistration")
+        self.load_marker(client, train, "deregistration").is_some()
     }
 
-    /// Stores [`crate::Planner::is_deregistering`] for the area of `client`, like a link.
+    /// Returns the session that the files of `train` belong to. A deregistration has its own, since a
+    /// process that only this area has fenced can store one.
+    pub fn load_session(&mut self, client: &Client, train: DeviceId) -> SessionId {
+        let mut load = |it| self.load_marker(client, train, it).map(SessionId::decode);
+        (load("deregistration").or_else(|| load("session"))).unwrap_or_default()
+    }
+
+    /// Stores the `session` that `train` has just opened in the area of `client`, like a link.
+    pub fn save_session(
+        &mut self,
+        client: &Client,
+        train: DeviceId,
+        session: SessionId,
+    ) -> io::Result<()> {
+        self.save_marker(client, train, "session", Some(session.encode()))
+    }
+
+    /// Stores [`crate::Planner::is_deregistering`] and [`crate::NetworkClient::get_last_session`] for the
+    /// area of `client`, like a link.
     pub fn save_deregistration(
         &mut self,
         client: &Client,
         train: DeviceId,
         is_pending: bool,
+        session: SessionId,
     ) -> io::Result<()> {
-        self.save_marker(client, train, "deregistration", is_pending)
+        let content = is_pending.then(|| session.encode());
+        self.save_marker(client, train, "deregistration", content)
     }
 
     /// Returns what an earlier process passed to [`Self::save_blocks`], or nothing if the file is
@@ -328,7 +383,10 @@ impl Writer {
         };
         match write {
             PendingWrite::Link { path, encoding } => write_bytes(path, encoding),
-            PendingWrite::Marker { path, exists } if *exists => write_bytes(path, &[]),
+            PendingWrite::Marker {
+                path,
+                content: Some(content),
+            } => write_bytes(path, content),
             PendingWrite::Blocks { path, blocks } if !blocks.is_empty() => {
                 let encoding = borsh::to_vec(blocks).expect("a vector accepts all bytes");
                 let digest = BLOCKS_DOMAIN.hash_bytes(&encoding);
@@ -368,6 +426,9 @@ impl PendingWrite {
     fn describe_failure(&self) -> &'static str {
         match self {
             Self::Link { .. } => "a restart would trust replaced keys until this link is stored",
+            Self::Marker { path, .. } if path.extension().is_some_and(|it| it == "session") => {
+                "a restart would take the train's stored state to be of an earlier journey"
+            }
             Self::Marker { .. } => {
                 "a restart would not know whether the area is stopping the train, or lacks its \
                  deregistration"

@@ -195,6 +195,11 @@ impl Permission {
         }
     }
 
+    /// Makes each block's last known state a stop, until the reply to a request replaces it.
+    pub(crate) fn invalidate_known_blocks(&mut self) {
+        (self.known_blocks.iter_mut()).for_each(|held| held.is_stopped = true);
+    }
+
     /// Forgets everything but the path and the last known restrictions.
     pub(crate) fn discard_replies(&mut self) {
         *self = Self {

@@ -55,9 +55,9 @@ enum NumberSource {
     Guess,
     /// An answer. A delayed open of an earlier process may still raise the number by one.
     Answer,
-    /// The client's session in an earlier epoch. No delayed open reaches the new one, so a number above
-    /// `max_number` is another process's.
-    EarlierEpoch {
+    /// The client's own session, in this epoch or an earlier one. No delayed open can follow that, so a
+    /// number above `max_number` is another process's.
+    OwnSession {
         max_number: u32,
     },
     /// Another process has taken over, so the open is a probe.
@@ -250,6 +250,16 @@ impl<T: Tally> Session<T> {
         self.send_open(now, outbox);
     }
 
+    /// Abandons every input of an open session, and opens the next one unless another process has.
+    pub(crate) fn reopen_own_session(&mut self, now: Micros, outbox: &mut Outbox) {
+        if self.status == SessionStatus::Open {
+            let max_number = self.number;
+            self.number_source = NumberSource::OwnSession { max_number };
+            self.outstanding.clear();
+            self.send_open(now, outbox);
+        }
+    }
+
     /// Abandons every input, and opens a session in the adopted epoch. A process that another one
     /// has fenced stays fenced.
     pub(crate) fn begin_epoch(&mut self, now: Micros, outbox: &mut Outbox) {
@@ -263,12 +273,12 @@ impl<T: Tally> Session<T> {
             (_, NumberSource::Guess) => return self.send_open(now, outbox),
             _ if self.is_taken_over => return self.fence(now, outbox),
             (SessionStatus::Open, _) => self.number,
-            (_, NumberSource::EarlierEpoch { max_number }) => max_number.max(next_number),
+            (_, NumberSource::OwnSession { max_number }) => max_number.max(next_number),
             _ => next_number,
         };
         self.number_source = match (outbox.is_left_epoch_discarded, self.earlier_max_number) {
-            (false, _) => NumberSource::EarlierEpoch { max_number },
-            (true, Some(earlier)) => NumberSource::EarlierEpoch {
+            (false, _) => NumberSource::OwnSession { max_number },
+            (true, Some(earlier)) => NumberSource::OwnSession {
                 max_number: max_number.max(earlier),
             },
             (true, None) => NumberSource::Guess,
@@ -613,7 +623,7 @@ impl<T: Tally> Session<T> {
             && match self.number_source {
                 NumberSource::Guess => false,
                 NumberSource::Answer => session_number.saturating_sub(self.number) > 1,
-                NumberSource::EarlierEpoch { max_number } => session_number > max_number,
+                NumberSource::OwnSession { max_number } => session_number > max_number,
                 NumberSource::Fenced => true,
             };
         if is_fenced {

@@ -256,6 +256,11 @@ impl SignedDevice {
         self.session.replace_keys(now, keys, outbox);
     }
 
+    pub(crate) fn abandon_command(&mut self, now: Micros, outbox: &mut Outbox) {
+        self.deferred_payload = None;
+        self.session.reopen_own_session(now, outbox);
+    }
+
     /// Ends the permission, and opens a session in the adopted epoch. An unanswered request or query is
     /// sent again in it. Any other command is abandoned, since it may have executed.
     pub(crate) fn begin_epoch(&mut self, now: Micros, outbox: &mut Outbox) {

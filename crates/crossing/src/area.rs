@@ -15,7 +15,7 @@ const MAX_RELEASE_LENGTH: usize = 125;
 pub(crate) enum Deregistration {
     /// No area has answered it. The process may be fenced, so a later one must not inherit it.
     Requested,
-    /// Another area has answered it.
+    /// Another area has answered it. An earlier process may have stored it, if no other has followed that.
     Confirmed,
     /// An earlier process stored it. It ends if the train holds a block, which may be of a later journey.
     Restored,

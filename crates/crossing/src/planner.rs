@@ -238,6 +238,14 @@ impl Planner {
         state.deregistration = (!state.has_answered).then_some(Deregistration::Restored);
     }
 
+    /// Records that no process has had a session in `area` since the one that stored its deregistration,
+    /// so any block there is of the ended journey. Call it before [`Self::handle_reply`].
+    pub fn confirm_deregistration(&mut self, area: AreaId) {
+        if let Some(it @ Deregistration::Restored) = &mut self.areas[area.index()].deregistration {
+            *it = Deregistration::Confirmed;
+        }
+    }
+
     /// Returns whether `area` has yet to answer a deregistration that another area has answered, which
     /// a later process must restore.
     pub fn is_deregistering(&self, area: AreaId) -> bool {

@@ -191,7 +191,9 @@ fn client_with_older_files_follows_each_chain_and_stores_its_links() {
         .map(|it| it.unwrap().path());
     assert_eq!(
         files
-            .filter(|it| it.extension().unwrap() != "blocks")
+            .filter(|it| it
+                .extension()
+                .is_none_or(|it| it != "blocks" && it != "session"))
             .count(),
         2
     );

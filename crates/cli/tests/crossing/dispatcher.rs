@@ -81,6 +81,25 @@ fn orders_about_a_train_state_whether_they_cover_it() {
 }
 
 #[test]
+fn timeout_before_the_first_probe_takes_no_session_back() {
+    let network = RunningNetwork::start(&create_line(&[0, 1]), 1);
+    let [mut earlier, mut later] = [0, 0].map(|index| create_dispatcher(&network, 0, index));
+    let query = BTreeMap::from([(AreaId(0), Command::ShowTrain { train: TrainId(0) })]);
+    let send_query = |dispatcher: &mut NetworkDispatcherClient, timeout| {
+        list_statuses(&dispatcher.send_commands(&query, timeout))
+    };
+    assert_eq!(send_query(&mut earlier, TIMEOUT), [Applied]);
+    assert_eq!(send_query(&mut later, TIMEOUT), [Applied]);
+    assert_eq!(
+        send_query(&mut earlier, Duration::from_millis(500)),
+        [Unknown]
+    );
+    assert_eq!(send_query(&mut earlier, Duration::from_secs(2)), [NotSent]);
+    assert_eq!(send_query(&mut later, Duration::ZERO), [Unknown]);
+    assert_eq!(send_query(&mut later, TIMEOUT), [Applied]);
+}
+
+#[test]
 fn repetition_completes_an_order_that_a_dead_area_missed() {
     let mut network = RunningNetwork::start(&create_line(&[0, 1]), 1);
     let mut dispatcher = create_dispatcher(&network, 0, 0);

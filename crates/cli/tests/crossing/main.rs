@@ -8,6 +8,7 @@ mod dispatcher;
 mod failures;
 #[path = "../support/follower.rs"]
 mod follower;
+mod journeys;
 mod lost_release;
 mod network;
 mod orders;

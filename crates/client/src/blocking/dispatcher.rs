@@ -8,7 +8,7 @@ use vumara_authority::{
 use vumara_change::{ClusterCommand, ClusterReply, Link};
 use vumara_protocol::{DeviceKeys, SignedStatement};
 
-use crate::{DeviceHandle, DispatcherHandle, Micros, Ticket, read_monotonic_us};
+use crate::{DeviceHandle, DispatcherHandle, Micros, SessionStatus, Ticket, read_monotonic_us};
 
 use super::{Certified, ClientError, Driver, ServiceConfig, compute_deadline};
 
@@ -130,9 +130,28 @@ impl DispatcherClient {
         }
     }
 
-    /// Returns whether a certified answer has shown that another process has fenced this one.
-    pub(crate) fn is_taken_over(&self) -> bool {
-        self.driver.client.is_dispatcher_taken_over(self.dispatcher)
+    /// Returns whether the session is open, and no answer has shown that another process has fenced it.
+    pub(crate) fn has_session(&self) -> bool {
+        self.get_session_status() == SessionStatus::Open
+            && !self.driver.client.is_dispatcher_taken_over(self.dispatcher)
+    }
+
+    pub(crate) fn get_session_status(&self) -> SessionStatus {
+        (self.driver.client).get_session_status(DeviceHandle::Dispatcher(self.dispatcher))
+    }
+
+    /// Abandons an unanswered command. It cannot execute once [`Self::wait_for_session`] has
+    /// succeeded, which never happens if another process has taken over.
+    pub(crate) fn abandon_command(&mut self) {
+        (self.unanswered_ticket, self.early_query) = (None, None);
+        (self.driver.client).abandon_command(read_monotonic_us(), self.dispatcher);
+    }
+
+    pub(crate) fn wait_for_session(&mut self, timeout: Duration) -> Result<(), ClientError> {
+        if self.get_session_status() != SessionStatus::Open {
+            (self.driver).wait_for_certificate(Ticket::OPEN, compute_deadline(timeout), timeout)?;
+        }
+        Ok(())
     }
 
     /// Waits for the reply to `ticket`. A client whose connections have ended unnoticed learns of a

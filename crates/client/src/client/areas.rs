@@ -14,6 +14,11 @@ impl Client {
             .is_taken_over
     }
 
+    /// Abandons the command of `dispatcher`, and calls [`crate::session::Session::reopen_own_session`].
+    pub(crate) fn abandon_command(&mut self, now: Micros, dispatcher: crate::DispatcherHandle) {
+        self.dispatchers[dispatcher.0 as usize].abandon_command(now, &mut self.outbox);
+    }
+
     pub(crate) fn is_train_fenced(&self, train: TrainHandle) -> bool {
         self.trains[train.0 as usize].session.is_fenced()
     }
@@ -88,6 +93,11 @@ impl Client {
         if permission.reply.is_none() {
             permission.known_blocks = blocks;
         }
+    }
+
+    /// Keeps the last known states of the blocks of `train` from permitting it anything.
+    pub(crate) fn invalidate_known_blocks(&mut self, train: TrainHandle) {
+        (self.trains[train.0 as usize].permission).invalidate_known_blocks();
     }
 
     /// Makes the client look for a later epoch while all its groups are suspended. A train can hold

@@ -81,6 +81,7 @@ impl NetworkTrainClient {
                 class.and_then(|it| area_client.get_cluster().roster.get_device_id(it));
             if let Some(device) = devices.get(&area).copied().or(listed_device) {
                 let blocks = store.load_blocks(area_client, device);
+                let session = store.load_session(area_client, device);
                 let is_deregistering = store.has_deregistration(area_client, device);
                 if store.has_stop(area_client, device) {
                     client.restore_stop(train, area);
@@ -89,6 +90,7 @@ impl NetworkTrainClient {
                     client.restore_deregistration(train, area);
                 }
                 client.restore_blocks(train, area, blocks);
+                client.restore_session(train, area, session);
             }
         }
         let mut connected = Self {
@@ -134,9 +136,14 @@ impl NetworkTrainClient {
 
     fn run_once(&mut self, deadline: Micros) -> Result<(), NetworkClientError> {
         self.transport.run_once(&mut self.client, deadline)?;
-        let mut is_answered = false;
+        let (mut is_answered, mut opened_areas) = (false, Vec::new());
         while let Some(event) = self.client.poll_event() {
             is_answered |= matches!(event.event, Event::Answered { .. });
+            if let Event::Answered { certificate, .. } = &event.event
+                && certificate.answer.outcome == Outcome::SessionOpened
+            {
+                opened_areas.push(event.area);
+            }
             if let Event::Answered {
                 certificate,
                 is_superseded: false,
@@ -149,6 +156,9 @@ impl NetworkTrainClient {
                 let certificate = *certificate;
                 (self.replies).insert(event.area, Certified { reply, certificate });
             }
+        }
+        if is_answered {
+            self.save_blocks()?;
         }
         for area in self.client.get_network().area_ids() {
             let client = self.client.get_area_client(area);
@@ -163,11 +173,20 @@ impl NetworkTrainClient {
                 store.save_stop(client, device, is_stopping)?;
             }
             let is_pending = self.client.get_planner(self.train).is_deregistering(area);
-            store.save_deregistration(client, device, is_pending)?;
-            if is_answered {
-                let blocks = self.client.list_blocks_to_store(self.train, area);
-                store.save_blocks(client, device, blocks)?;
+            let session = self.client.get_last_session(self.train, area);
+            store.save_deregistration(client, device, is_pending, session)?;
+            if opened_areas.contains(&area) {
+                store.save_session(client, device, session)?;
             }
+        }
+        Ok(())
+    }
+
+    fn save_blocks(&mut self) -> Result<(), NetworkClientError> {
+        for (&area, &device) in &self.devices {
+            let blocks = self.client.list_blocks_to_store(self.train, area);
+            let client = self.client.get_area_client(area);
+            self.link_stores[area.index()].save_blocks(client, device, blocks)?;
         }
         Ok(())
     }
@@ -218,6 +237,9 @@ impl NetworkTrainClient {
             }
         }
         (self.client).send_request(read_monotonic_us(), self.train, request)?;
+        if is_registration {
+            self.save_blocks()?;
+        }
         self.path_areas = path_areas;
         self.replies.clear();
         self.run_once(0)?;

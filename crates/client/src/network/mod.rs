@@ -29,8 +29,8 @@ use crate::blocking::check_session;
 use crate::distance::compute_distance_m;
 use crate::position::is_facing_path;
 use crate::{
-    Client, ClientError, DeviceHandle, Event, GroupId, Micros, SessionStatus, Ticket, TrainHandle,
-    UsageError,
+    Client, ClientError, DeviceHandle, Event, GroupId, Micros, SessionId, SessionStatus, Ticket,
+    TrainHandle, UsageError,
 };
 
 /// One device's keys. It cannot use an area for which it has none.
@@ -182,6 +182,18 @@ impl NetworkClient {
         (self.trains[train.0 as usize].planner).restore_deregistration(area);
     }
 
+    /// Like [`Self::restore_stop`], for [`crate::LinkStore::load_session`] in every area. It lets the first
+    /// open tell whether the restored blocks and deregistration may be of an earlier journey.
+    pub fn restore_session(&mut self, train: NetworkTrainHandle, area: AreaId, session: SessionId) {
+        self.trains[train.0 as usize].last_sessions[area.index()].get_or_insert(session);
+    }
+
+    /// Returns the last session that `train` has opened in `area`, or else the restored one. Pass it to
+    /// [`crate::LinkStore::save_session`] after each [`Outcome::SessionOpened`].
+    pub fn get_last_session(&self, train: NetworkTrainHandle, area: AreaId) -> SessionId {
+        self.get_train(train).last_sessions[area.index()].unwrap_or_default()
+    }
+
     /// Adopts what an earlier process last knew of the blocks of `train` in `area`, until that area
     /// answers. Call it after [`Self::add_train`] with [`crate::LinkStore::load_blocks`]. Without it, a
     /// train that starts with its rear in a dead area has no permission.
@@ -199,7 +211,7 @@ impl NetworkClient {
 
     /// Returns what a later process must restore of the blocks of `train` in `area`, which is nothing
     /// while its path lies in that area alone. Pass it to [`crate::LinkStore::save_blocks`] for every area
-    /// after each [`Event::Answered`], which a fenced process no longer gets.
+    /// after each [`Event::Answered`], which a fenced process no longer gets, and after a registration.
     pub fn list_blocks_to_store(&self, train: NetworkTrainHandle, area: AreaId) -> Vec<HeldBlock> {
         let (train, client) = (self.get_train(train), self.get_area_client(area));
         let path = train.planner.get_path();
@@ -362,7 +374,11 @@ impl NetworkClient {
         let train = &mut self.trains[handle.0 as usize];
         train.record_request(now, &mut self.areas);
         let requests = match request {
-            NetworkRequest::Register { path } => train.planner.plan_registration(now, path),
+            NetworkRequest::Register { path } => {
+                // A removal may have ended the journey in an area that the train cannot reach.
+                train.invalidate_known_blocks(&mut self.areas, |_| true);
+                train.planner.plan_registration(now, path)
+            }
             NetworkRequest::Move { path, marks } => train.planner.plan_move(now, path, *marks),
         };
         train.send_requests(now, requests, &mut self.areas);
@@ -491,6 +507,9 @@ impl NetworkClient {
                             Vec::new()
                         }
                         (Outcome::Executed | Outcome::SessionOpened, Ok(reply)) => {
+                            if answer.outcome == Outcome::SessionOpened {
+                                train.record_session(area, answer.session, &reply, &mut self.areas);
+                            }
                             train.planner.handle_reply(now, area, &reply)
                         }
                         _ => Vec::new(),

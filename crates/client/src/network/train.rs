@@ -1,12 +1,12 @@
 //! One train's sessions in all areas, and the connections that they need.
 
-use vumara_authority::Request;
+use vumara_authority::{Request, TrainReply};
 use vumara_crossing::Planner;
 use vumara_layout::{Area, AreaId};
 use vumara_protocol::{DeviceId, DeviceKeys};
 
 use super::{AreaClient, NetworkGroupId};
-use crate::{DeviceHandle, Micros, SessionStatus, Ticket, TrainHandle, UsageError};
+use crate::{DeviceHandle, Micros, SessionId, SessionStatus, Ticket, TrainHandle, UsageError};
 
 /// What a train is to one area's client.
 pub(super) enum AreaSession {
@@ -33,6 +33,10 @@ pub(super) struct NetworkTrain {
     is_connected: Vec<bool>,
     /// By [`AreaId`]: the ticket of the last request.
     tickets: Vec<Option<Ticket>>,
+    /// By [`AreaId`]: the last session that this process has opened, or else the stored one.
+    pub(super) last_sessions: Vec<Option<SessionId>>,
+    /// By [`AreaId`]: whether this process has opened a session.
+    has_opened: Vec<bool>,
     /// The application has made a request.
     has_requested: bool,
 }
@@ -46,6 +50,8 @@ impl NetworkTrain {
             sessions: (areas.iter().map(|_| AreaSession::WithoutKeys)).collect(),
             is_connected: vec![false; areas.len()],
             tickets: vec![None; areas.len()],
+            last_sessions: vec![None; areas.len()],
+            has_opened: vec![false; areas.len()],
             has_requested: false,
         }
     }
@@ -60,6 +66,7 @@ impl NetworkTrain {
     pub(super) fn restart(&mut self, now: Micros, planner: Planner, areas: &mut [AreaClient]) {
         (self.planner, self.has_requested) = (planner, false);
         self.tickets.fill(None);
+        self.has_opened.fill(false);
         for (area, AreaClient { client, .. }) in (0..).map(AreaId).zip(&mut *areas) {
             if let Some(handle) = self.find_handle(area) {
                 client.restart_train(now, handle);
@@ -75,6 +82,49 @@ impl NetworkTrain {
             if let Some(handle) = self.find_handle(area) {
                 client.record_network_request(now, handle);
             }
+        }
+    }
+
+    /// Keeps the last known states in the areas that `is_affected` selects from permitting anything.
+    pub(super) fn invalidate_known_blocks(
+        &self,
+        areas: &mut [AreaClient],
+        is_affected: impl Fn(AreaId) -> bool,
+    ) {
+        for (area, AreaClient { client, .. }) in (0..).map(AreaId).zip(areas) {
+            if let Some(handle) = self.find_handle(area).filter(|_| is_affected(area)) {
+                client.invalidate_known_blocks(handle);
+            }
+        }
+    }
+
+    /// Ties restored state to its journey, which has not changed if the session `number`, which
+    /// `area` has opened with `reply`, directly follows the stored one. Must precede the planning.
+    pub(super) fn record_session(
+        &mut self,
+        area: AreaId,
+        number: u32,
+        reply: &TrainReply,
+        areas: &mut [AreaClient],
+    ) {
+        let (client, Some(handle)) = (&areas[area.index()].client, self.find_handle(area)) else {
+            return;
+        };
+        let opened = SessionId {
+            epoch: client.get_cluster().epoch,
+            generation: client.get_key_generation(DeviceHandle::Train(handle)),
+            number,
+        };
+        let is_first_open = !std::mem::replace(&mut self.has_opened[area.index()], true);
+        let stored = self.last_sessions[area.index()].replace(opened);
+        let Some(stored) = stored.filter(|_| is_first_open) else {
+            return;
+        };
+        let number = number.saturating_sub(1);
+        if stored == (SessionId { number, ..opened }) {
+            self.planner.confirm_deregistration(area);
+        } else if !reply.authority.is_empty() {
+            self.invalidate_known_blocks(areas, |it| !self.has_opened[it.index()]);
         }
     }
 

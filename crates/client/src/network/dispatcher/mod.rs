@@ -21,6 +21,7 @@ use self::order_tag::has_order_tag;
 pub use self::order_tag::{append_order_tag, is_same_order};
 use super::location::{Holding, is_train_confined};
 use super::{NetworkKeys, NetworkServiceConfig};
+use crate::SessionStatus::{KeysRevoked, LayoutMismatch};
 use crate::{ClientError, DispatcherClient, Micros, read_monotonic_us};
 
 /// Covers an area's 9 descriptors, and the application's share.
@@ -359,10 +360,10 @@ impl NetworkDispatcherClient {
             .map_or(usize::MAX, |it| (it / FILES_PER_AREA).max(1) as usize);
         let serve_area = |area: AreaId, slot: &mut Option<DispatcherClient>| {
             let (service, keys) = (&services[area.index()], &all_keys[&area]);
-            slot.take_if(|it| call.is_stop && it.is_taken_over());
+            slot.take_if(|it| matches!(it.get_session_status(), KeysRevoked | LayoutMismatch));
+            slot.take_if(|it| call.is_stop && !it.has_session());
             let opened = match slot {
-                // Only a fenced client has kept an unanswered command.
-                Some(client) => client.resume_command(call.timeout).map(|_| client),
+                Some(client) => client.wait_for_session(call.timeout).map(|()| client),
                 None => DispatcherClient::connect(service, keys.clone(), call.timeout)
                     .map(|client| slot.insert(client)),
             };
@@ -376,12 +377,14 @@ impl NetworkDispatcherClient {
                 ClientError::Usage(_) => AreaResult::new(AreaStatus::NotSent, Some(error)),
                 _ => AreaResult::new(AreaStatus::Unknown, Some(error)),
             });
-            let must_reopen = session.has_failed && !client.is_taken_over();
+            if session.has_failed {
+                client.abandon_command();
+            }
             result.layout_digest = Some(
                 (client.get_link())
                     .map_or(service.layout_digest, |it| it.amendment.layout_digest.0),
             );
-            slot.take_if(|_| must_reopen || all_keys.len() > max_open_count);
+            slot.take_if(|_| all_keys.len() > max_open_count);
             result
         };
         let mut slots = BTreeMap::from_iter((0..).map(AreaId).zip(&mut self.clients));

@@ -1,0 +1,20 @@
+# Which journey a train's files belong to
+
+**Problem.** A network train stores its blocks and its pending deregistration, and a later process [could not tell](bugs/bug-stored-state-reaches-later-journey.md) whether they were of the present journey.
+No reply names a journey, and areas exchange no messages.
+
+**Decision.** Tie both to the session. An area's numbers show whether any process has followed the one that wrote the files. If one has, and the train holds a block there, the files are outdated.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where the session is stored | In each file; in its own | Both. A process that never reaches an area must pass that area's session on, so it has its own file. A process that only one area has fenced can still store a deregistration for it, so that names its own session. |
+| When a registration outdates the blocks | When an area accepts it; at the call | At the call. The acceptance can be lost, and the refusal of a repetition then looks like a journey that continues. |
+| How | Delete them; mark them as stopped | Mark them. An open keeps a stop, and proves no switch, so deleting a real one would lift it. |
+| A deregistration whose last `Enter` is unanswered | Fail the call; store it | Store it. An area that has never answered can hold blocks too, and the call must succeed beside a dead area. |
+| Another session has followed, and the area shows no block | Drop the deregistration; send it | Send it. An open whose answer was lost looks the same, and an old passage admits a train to an occupied block. |
+
+**What stays.**
+
+- A late deregistration deletes the passages and yield orders that dispatchers have given since the journey's end. The area would need the time of that end, and a train has no height of an area that it cannot reach.
+- If the deletion of a delivered deregistration fails until the process ends, the next one sends it again, which releases that area's blocks. They are then [withheld](../docs/authority-rules.md#23-withheld-blocks), and the train must register.
+- A thread writes the files, so a crash within that write can leave the blocks from before a registration.
