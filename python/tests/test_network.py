@@ -262,6 +262,22 @@ def test_documented_example(railway):
         assert process.stdout.read() == b"[(1, 6), (2, 0), (2, 2)]\n"
 
 
+def test_path_that_returns_to_a_block_is_refused(tmp_path):
+    names = ["w0", "w1", "v1", "v0", "w0"]
+    layout = LAYOUT | {
+        "boundaries": [it for it in LAYOUT["boundaries"] if it["name"] in names],
+        "blocks": [
+            {"name": f"R{i}", "length_m": 400, "links": [names[i : i + 2]]} for i in range(4)
+        ],
+    }
+    create_network(tmp_path, layout, {"west": ["R0", "R1"], "east": ["R2", "R3"]}, PARAMETERS)
+    network = vumara.load_network(tmp_path / "network")
+    ring = [(0, 0), (0, 2), (1, 0), (1, 2)]
+    network.check_path(ring)
+    with pytest.raises(EncodingError, match=r"path.4.=.0, 0. is in the block of an earlier"):
+        network.check_path([*ring, ring[0]])
+
+
 def test_disconnected_path_missing_keys_and_foreign_cluster_file_are_refused(tmp_path):
     create_network(tmp_path, LAYOUT, AREAS, PARAMETERS)
     network = vumara.load_network(tmp_path / "network")

@@ -52,7 +52,7 @@ class Network:
     areas: tuple[Area, ...]
 
     def check_path(self, path: Sequence[NetworkSegment]) -> None:
-        """Raise `EncodingError` unless each segment exists, and follows the one before it.
+        """Raise `EncodingError` unless each segment exists, follows the last, and has a new block.
 
         No area can check a join at a border, since it sees only its own segments.
         """
@@ -63,6 +63,12 @@ class Network:
         for index, (previous, following) in enumerate(pairwise(path), 1):
             if not self._is_successor(previous, following):
                 raise EncodingError(f"path[{index}]={following} does not follow {previous}")
+        blocks = [(area, self.areas[area].topology.blocks[it // 2]) for area, it in path]
+        for index, block in enumerate(blocks):
+            if block in blocks[:index]:
+                raise EncodingError(
+                    f"path[{index}]={path[index]} is in the block of an earlier segment"
+                )
 
     def _is_successor(self, previous: NetworkSegment, following: NetworkSegment) -> bool:
         left, entered = self.areas[previous[0]], self.areas[following[0]]
