@@ -61,8 +61,11 @@
 //! disks the old epoch keeps granting, and devices move between the epochs. Liars forge manifests,
 //! also with one true recovery key.
 //!
-//! Ticks take 32 ms, and devices run every millisecond. The checks of replicas apply to every
-//! epoch. Those of the history, of real time and of the deadline do not.
+//! In the last tenth of the seeds, one area also upgrades: during a stop, before its recovery or
+//! after it.
+//!
+//! Ticks take 32 ms, or 8 ms in that area, and devices run every millisecond. Every epoch has the
+//! checks of one cluster, except for those of repetitions. An adoption has a deadline of its own.
 
 mod areas;
 mod campaign;
@@ -91,6 +94,7 @@ mod switches;
 mod topology;
 mod world;
 
+pub use areas::AREA_UPGRADE_SEED_OFFSET;
 pub use campaign::{Summary, interleave_seeds, run_campaign};
 pub use config::Config;
 pub use fault::{Behaviour, Damage, Fault, FaultId, Healing, LinkSet, MessageKind, Stop};

@@ -1,9 +1,9 @@
 //! The fixed quick subset of the seeds.
 
 use vumara_simulator::{
-    EXHAUSTION_SEED_OFFSET, Effect, FIRST_AREA_SEED, FIRST_CHANGE_SEED, FIRST_SWITCH_SEED,
-    FIRST_UNEQUAL_SEED, FIRST_UPGRADE_SEED, MIN_FAULTY_TICK_COUNT, interleave_seeds, run_campaign,
-    run_seed, run_seed_variant,
+    AREA_UPGRADE_SEED_OFFSET, EXHAUSTION_SEED_OFFSET, Effect, FIRST_AREA_SEED, FIRST_CHANGE_SEED,
+    FIRST_SWITCH_SEED, FIRST_UNEQUAL_SEED, FIRST_UPGRADE_SEED, MIN_FAULTY_TICK_COUNT,
+    interleave_seeds, run_campaign, run_seed, run_seed_variant,
 };
 
 const CHANGE_EFFECTS: [Effect; 4] = [
@@ -75,6 +75,16 @@ fn quick_subset_with_areas_passes() {
     assert_eq!(summary.failed_seeds, [0u64; 0]);
     let uncovered = summary.list_uncovered_effects();
     assert!(!AREA_EFFECTS.iter().any(|it| uncovered.contains(it)));
+}
+
+/// An upgrade before a recovery, during a stop, and after a recovery.
+#[test]
+fn quick_subset_with_upgrades_of_an_area_passes() {
+    let seeds = (1..4).map(|offset| FIRST_AREA_SEED + AREA_UPGRADE_SEED_OFFSET + offset);
+    let summary = run_campaign(seeds, 2, |_, _| {});
+    assert_eq!(summary.failed_seeds, [0u64; 0]);
+    let uncovered = summary.list_uncovered_effects();
+    assert!(!uncovered.contains(&Effect::Upgrade) && !uncovered.contains(&Effect::AdoptedEpoch));
 }
 
 #[test]

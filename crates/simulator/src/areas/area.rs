@@ -8,15 +8,20 @@ use rand::seq::IndexedRandom;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use vumara_adversary::{FalseStatements, FaultSwitch, StatementFault};
-use vumara_authority::{Layout, Recovery};
-use vumara_change::ReplicaAddresses;
+use vumara_authority::{Recovery, RestrictionId};
+use vumara_change::{ReplicaAddresses, SignedLink};
 use vumara_config::{ClusterConfig, ReplicaEntry};
-use vumara_execution::ServedStatements;
+use vumara_execution::{ServedStatements, replace_snapshot_changes};
+use vumara_history::Stream;
 use vumara_protocol::{
     Ancestor, ClusterId, Digest, Inheritance, PublicKey, RECOVERY_KEY_COUNT, RECOVERY_QUORUM,
     REPLICA_COUNT, RecoveryKeys, ReplicaId, SignedStatement, SigningKey,
 };
 
+/// Few ticks keep a run of several clusters short.
+pub(super) const TICK_INTERVAL_US: Micros = 32 * MILLISECOND;
+/// A recovery takes the highest unused identifier.
+pub(super) const RECOVERY_STOP_ID: RestrictionId = RestrictionId(u32::MAX);
 /// No recovery reaches it.
 const STOLEN_KEY_EPOCH: u32 = 9;
 
@@ -32,6 +37,10 @@ pub(super) struct Area {
     pub(super) epochs: Vec<Epoch>,
     /// Whether a dispatcher has sent the lift of the recovery's stop.
     pub(super) is_lifting: bool,
+    /// What its devices have recorded in the processes and epochs that have ended.
+    pub(super) streams: Vec<Stream>,
+    pub(super) recoveries: Vec<vumara_history::Recovery>,
+    tick_interval_us: Micros,
     recovery_keys: [SigningKey; RECOVERY_KEY_COUNT],
 }
 
@@ -40,11 +49,10 @@ pub(super) fn list_addresses() -> [SocketAddr; REPLICA_COUNT] {
     std::array::from_fn(|index| ([127, 0, 0, 1], 1 + index as u16).into())
 }
 
-/// Few ticks keep a run of several clusters short.
-fn draw_config(random: &mut Random) -> Config {
+fn draw_config(tick_interval_us: Micros, random: &mut Random) -> Config {
     let mut config = Config::draw(random.random::<u32>().into(), random);
-    config.settings.min_tick_interval_us = 32 * MILLISECOND;
-    config.settings.tick_interval_us = 32 * MILLISECOND;
+    config.settings.min_tick_interval_us = tick_interval_us;
+    config.settings.tick_interval_us = tick_interval_us;
     (config.spare_block_count, config.confirmation_window_ms) = (0, 60_000);
     config
 }
@@ -77,19 +85,19 @@ impl Epoch {
 
 impl Area {
     pub(super) fn start(
-        cluster_id: [u8; 16],
-        layout: Arc<Layout>,
+        area: &vumara_layout::Area,
         switches: Option<SwitchConfig>,
+        tick_interval_us: Micros,
         random: &mut Random,
     ) -> Self {
         let config = Config {
             switches,
-            ..draw_config(random)
+            ..draw_config(tick_interval_us, random)
         };
-        let mut deployment = Deployment::with_layout(&config, layout, random);
+        let mut deployment = Deployment::with_layout(&config, area.layout.clone(), random);
         let recovery_keys = std::array::from_fn(|_| SigningKey::from_seed(random.random()));
         let cluster = Arc::make_mut(&mut deployment.cluster);
-        cluster.id = ClusterId(cluster_id);
+        cluster.id = ClusterId(area.cluster_id);
         cluster.recovery_keys = Some(RecoveryKeys {
             key_set: 0,
             public_keys: recovery_keys.each_ref().map(SigningKey::public_key),
@@ -97,12 +105,15 @@ impl Area {
         if random.random_ratio(1, 4) {
             // The faulty replicas have stolen one recovery key.
             let public_keys = deployment.clone().renew_signing_keys(random);
-            let file = create_cluster_file(&deployment, STOLEN_KEY_EPOCH, public_keys);
+            let file = create_cluster_file(&deployment, STOLEN_KEY_EPOCH, public_keys, Vec::new());
             deployment.false_statements = sign_manifest(&file, [&recovery_keys[0]].into_iter());
         }
         Self {
             epochs: vec![Epoch::start(config, deployment, 0, random)],
             is_lifting: false,
+            streams: Vec::new(),
+            recoveries: Vec::new(),
+            tick_interval_us,
             recovery_keys,
         }
     }
@@ -130,22 +141,48 @@ impl Area {
         });
         let (now, mut deployment) = (old.now(), old.world.deployment.clone());
         let parameters = &deployment.configuration.parameters;
-        let genesis = old
-            .recover_state(survivors)?
+        let state = old.recover_state(survivors)?;
+        let (mut changes, last_kept_height) =
+            (state.change_log().clone(), state.last_batch().height);
+        if let Some(link) = state.chain().get_unpublished_link() {
+            changes.publish_inherited(SignedLink::create_unsigned(
+                link.clone(),
+                link.epoch,
+                last_kept_height,
+            ));
+        }
+        changes.withdraw_proposals();
+        let genesis = state
             .create_epoch_genesis(Recovery {
                 epoch,
                 may_have_lost_answers: true,
                 fence_duration_ms: Recovery::compute_fence_duration_ms(parameters),
-            });
+            })
+            .and_then(|genesis| replace_snapshot_changes(&genesis, &changes));
         deployment.genesis = Arc::new(genesis.map_err(|it| it.to_string())?);
         let public_keys = deployment.renew_signing_keys(random);
-        let file = create_cluster_file(&deployment, epoch, public_keys);
+        let link_digests = (changes.iter_published()).map(|it| it.signed_link.compute_digest());
+        let file = create_cluster_file(&deployment, epoch, public_keys, link_digests.collect());
+        self.recoveries.push(vumara_history::Recovery {
+            epoch,
+            public_keys,
+            last_kept_height,
+            may_have_lost_answers: true,
+            stop_order: RECOVERY_STOP_ID,
+            on_sight_stops: Vec::new(),
+            unrecorded_lift_us: None,
+        });
         let cluster = Arc::make_mut(&mut deployment.cluster);
         (cluster.epoch, cluster.genesis) = (epoch, file.genesis);
         cluster.inheritance.clone_from(&file.inheritance);
         deployment.statements =
             sign_manifest(&file, self.recovery_keys.sample(random, RECOVERY_QUORUM));
-        (self.epochs).push(Epoch::start(draw_config(random), deployment, now, random));
+        (self.epochs).push(Epoch::start(
+            draw_config(self.tick_interval_us, random),
+            deployment,
+            now,
+            random,
+        ));
         Ok(())
     }
 }
@@ -165,6 +202,7 @@ fn create_cluster_file(
     deployment: &Deployment,
     epoch: u32,
     public_keys: [PublicKey; REPLICA_COUNT],
+    link_digests: Vec<Digest>,
 ) -> ClusterConfig {
     let (old, genesis) = (&deployment.cluster, deployment.genesis.checkpoint);
     let create_entry = |index: ReplicaId| {
@@ -201,7 +239,7 @@ fn create_cluster_file(
         genesis,
         inheritance: Some(Inheritance {
             first_epoch: epoch,
-            link_digests: Vec::new(),
+            link_digests,
             retired_keys: Vec::new(),
             ancestors: vec![Ancestor {
                 epoch: old.epoch,

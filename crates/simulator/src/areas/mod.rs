@@ -5,11 +5,14 @@ mod area;
 mod line;
 mod oracle;
 mod process;
+mod record;
 mod schedule;
 mod switches;
 mod train;
+mod upgrade;
 
 use crate::device_network::Segment;
+use crate::operator::ChangeStep;
 use crate::railway::{REPORT_INTERVAL_MS, TRAIN_COUNT};
 use crate::switches::{Controller, Switches, TaskId};
 use crate::{Check, Effect, MILLISECOND, Micros, Random, Report, SwitchConfig};
@@ -18,6 +21,7 @@ use line::{AREA_BLOCK_COUNT, SWITCH_BLOCKS, create_network, get_area};
 use oracle::TrainStop;
 use process::{DeviceProcess, StoredFiles, derive_keys};
 use rand::RngExt;
+pub use schedule::AREA_UPGRADE_SEED_OFFSET;
 pub(crate) use schedule::run_schedule;
 use train::Train;
 use vumara_authority::{Command, CommandRefusal, CommandReply, Encoding, SensorState};
@@ -27,6 +31,8 @@ use vumara_protocol::{DeviceClass, ReplicaMask};
 
 /// The clusters run for this long between two turns of the devices.
 const STEP_US: Micros = MILLISECOND;
+/// How often unanswered calls are checked.
+const CHECK_INTERVAL_US: Micros = 20 * MILLISECOND;
 /// Neighbouring sensors have different processes, so that they can be in different epochs.
 const GATEWAY_COUNT: usize = 2;
 /// The trains' processes come first, then the gateways, and then that of all dispatchers.
@@ -44,6 +50,8 @@ struct Console {
     command: Option<Command>,
     /// The unanswered commands that are for the staff's tasks.
     work_tickets: Vec<(DispatcherHandle, Ticket, TaskId)>,
+    /// Those that are for the steps of a change.
+    change_tickets: Vec<(DeviceHandle, Ticket, ChangeStep)>,
 }
 
 struct Railway {
@@ -72,13 +80,20 @@ impl Railway {
         seed: u64,
         area_count: u32,
         switches: Option<SwitchConfig>,
+        upgraded_area: Option<AreaId>,
         mut random: Random,
     ) -> Self {
         let cluster_ids: Vec<_> = (0..area_count).map(|_| random.random()).collect();
         let switch_blocks = switches.map_or(&[][..], |_| &SWITCH_BLOCKS);
         let network = create_network(&cluster_ids, switch_blocks);
-        let areas: Vec<_> = (network.areas().iter())
-            .map(|it| Area::start(it.cluster_id, it.layout.clone(), switches, &mut random))
+        let areas: Vec<_> = (network.area_ids().zip(network.areas()))
+            .map(|(id, it)| {
+                let tick_interval_us = match upgraded_area == Some(id) {
+                    true => upgrade::TICK_INTERVAL_US,
+                    false => area::TICK_INTERVAL_US,
+                };
+                Area::start(it, switches, tick_interval_us, &mut random)
+            })
             .collect();
         let mut processes: Vec<_> = (0..=CONSOLE_INDEX)
             .map(|_| DeviceProcess::start(0, &network, &areas, StoredFiles::default(), &mut random))
@@ -112,6 +127,7 @@ impl Railway {
                 handles: [0, 1].map(add_dispatcher),
                 command: None,
                 work_tickets: Vec::new(),
+                change_tickets: Vec::new(),
             });
         }
         let trains = (0..TRAIN_COUNT).map(|index| {
@@ -142,6 +158,7 @@ impl Railway {
     /// The train's process forgets everything but its files.
     fn restart_train(&mut self, index: usize) {
         tracing::info!(time_us = self.now, train = index, "restart");
+        self.finish_streams(index);
         let old = &mut self.processes[index];
         let (files, outdated_areas) = (std::mem::take(&mut old.files), old.outdated_areas.clone());
         self.report.count_effects(Effect::DeviceRestart, 1);
@@ -197,6 +214,7 @@ impl Railway {
             self.handle_events(index);
             self.processes[index].perform_actions(self.now, &mut self.areas);
         }
+        self.check_waits();
         self.check_permissions();
         self.check_switches();
     }
@@ -265,27 +283,40 @@ impl Railway {
                 true => SensorState::Occupied,
                 false => SensorState::Clear,
             };
-            let client = &mut self.processes[get_gateway_index(position)].client;
-            (client.get_area_client_mut(get_area(position))).report_state(
+            let (process, area) = (
+                &mut self.processes[get_gateway_index(position)],
+                get_area(position),
+            );
+            let client = process.client.get_area_client_mut(area);
+            let ticket = client.report_state(self.now, sensor.handle, state);
+            process.records[area.index()].add_wait(
                 self.now,
-                sensor.handle,
-                state,
+                DeviceHandle::Sensor(sensor.handle),
+                ticket,
             );
             sensor.due_at = self.now + REPORT_INTERVAL_MS * MILLISECOND;
         }
     }
 
     fn run_consoles(&mut self) {
-        for (area, console) in self.network.area_ids().zip(&self.consoles) {
-            let client = self.processes[CONSOLE_INDEX]
-                .client
-                .get_area_client_mut(area);
+        for area in (0..self.areas.len() as u32).map(AreaId) {
+            self.send_change_commands(area);
+            let (console, process) = (
+                &self.consoles[area.index()],
+                &mut self.processes[CONSOLE_INDEX],
+            );
+            let client = process.client.get_area_client_mut(area);
             for handle in console.handles {
                 if let Some(command) = &console.command
                     && !client.has_pending_command(handle)
                 {
-                    (client.send_command(self.now, handle, command))
+                    let ticket = (client.send_command(self.now, handle, command))
                         .expect("no command is outstanding");
+                    process.records[area.index()].add_wait(
+                        self.now,
+                        DeviceHandle::Dispatcher(handle),
+                        ticket,
+                    );
                 }
             }
         }
@@ -294,6 +325,7 @@ impl Railway {
     fn handle_events(&mut self, index: usize) {
         while let Some(event) = self.processes[index].client.poll_event() {
             let area = event.area;
+            self.record_event(index, area, &event.event);
             self.handle_controller_event(index, area, &event.event);
             match event.event {
                 Event::Sent { .. } => self.report.input_count += 1,
@@ -316,6 +348,18 @@ impl Railway {
                     let reply = CommandReply::decode(&certificate.answer.decision);
                     tracing::debug!(time_us = self.now, ?area, ?reply);
                     let console = &mut self.consoles[area.index()];
+                    let mut change_tickets = console.change_tickets.iter();
+                    if let Some(index) =
+                        change_tickets.position(|it| (it.0, it.1) == (device, ticket))
+                    {
+                        let step = console.change_tickets.swap_remove(index).2;
+                        let world = &mut self.areas[area.index()]
+                            .get_newest_scheduler()
+                            .simulation
+                            .world;
+                        world.operator.apply_answer(step, &certificate);
+                        continue;
+                    }
                     match (console.take_task(device, ticket), reply) {
                         (None, reply) => console.handle_reply(reply.ok()),
                         (Some(task_id), Ok(reply)) => (self.switches).apply_work_reply(
@@ -371,6 +415,8 @@ impl Railway {
     }
 
     fn finish(mut self) -> Report {
+        (0..self.processes.len()).for_each(|index| self.finish_streams(index));
+        self.areas.iter_mut().for_each(Area::check_history);
         for epoch in self.areas.into_iter().flat_map(|area| area.epochs) {
             let mut simulation = epoch.scheduler.simulation;
             simulation.review_replicas();

@@ -1,6 +1,7 @@
 //! A device process: a network client, its stored files, and its connections to the areas.
 
 use super::area::{Area, list_addresses};
+use super::record::AreaRecord;
 use crate::device_network::{Segment, Socket};
 use crate::{CLIENT_COUNT, Micros, Random};
 use rand::RngExt;
@@ -24,7 +25,9 @@ pub(super) struct DeviceProcess {
     /// Unique among all processes of a run.
     pub(super) incarnation: u32,
     /// Selects its delays, and the [`crate::Fault::DeviceIsolation`]s that affect it.
-    client_index: usize,
+    pub(super) client_index: usize,
+    /// By area.
+    pub(super) records: Vec<AreaRecord>,
     pub(super) files: StoredFiles,
     /// The areas in which it reaches the first epoch's replicas instead of the newest one's.
     pub(super) outdated_areas: BTreeSet<AreaId>,
@@ -66,6 +69,8 @@ impl DeviceProcess {
             client: NetworkClient::new(network.clone(), clients),
             incarnation: random.random(),
             client_index: random.random_range(0..CLIENT_COUNT),
+            // The adoption of a stored manifest has an event too.
+            records: areas.iter().map(|_| AreaRecord::new(0)).collect(),
             files,
             outdated_areas: BTreeSet::new(),
             connections: BTreeMap::new(),
@@ -83,7 +88,7 @@ impl DeviceProcess {
         client.confirm_stored_epoch(client.get_cluster().epoch);
     }
 
-    fn find_reachable_epoch(&self, area: AreaId, areas: &[Area]) -> usize {
+    pub(super) fn find_reachable_epoch(&self, area: AreaId, areas: &[Area]) -> usize {
         match self.outdated_areas.contains(&area) {
             true => 0,
             false => areas[area.index()].epochs.len() - 1,

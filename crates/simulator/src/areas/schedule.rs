@@ -1,11 +1,13 @@
 //! Draws a network and its faults from a seed, and runs them.
 
+use super::area::RECOVERY_STOP_ID;
 use super::line::get_area;
 use super::oracle::TrainStop;
 use super::train::Intention;
 use super::{CONSOLE_INDEX, FIRST_GATEWAY_INDEX, Railway};
 use crate::{
-    Check, Effect, Fault, MILLISECOND, Micros, Random, Report, SECOND, Stop, SwitchConfig,
+    Check, Effect, FIRST_CHANGE_SEED, Fault, MILLISECOND, Micros, Random, Report, SECOND, Stop,
+    SwitchConfig,
 };
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
@@ -14,8 +16,8 @@ use vumara_layout::AreaId;
 use vumara_protocol::{ReplicaId, ReplicaMask};
 
 const STOP_ID: RestrictionId = RestrictionId(0);
-/// A recovery takes the highest unused identifier.
-const RECOVERY_STOP_ID: RestrictionId = RestrictionId(u32::MAX);
+/// From this offset in a range of networks on, an area upgrades.
+pub const AREA_UPGRADE_SEED_OFFSET: u64 = 900_000_000;
 /// Covers the longest fault, and what follows it: a restart, a rejoin, new sessions and a fence.
 const SETTLING_TIMEOUT_US: Micros = 20 * SECOND;
 /// A release, the sensor's report and an attempt, each after a period of the application.
@@ -28,13 +30,30 @@ const WITHHOLDING_US: Micros = (3 + 2 + 1 + 1) * SECOND;
 pub(crate) fn run_schedule(seed: u64, variant: u64, switches: Option<SwitchConfig>) -> Report {
     let mut random = Random::seed_from_u64(seed);
     random.set_stream(variant);
-    let mut railway = Railway::start(seed, random.random_range(2..=3), switches, random);
+    let upgraded_area = (seed % FIRST_CHANGE_SEED >= AREA_UPGRADE_SEED_OFFSET).then_some(AreaId(1));
+    let area_count = random.random_range(2..=3);
+    let mut railway = Railway::start(seed, area_count, switches, upgraded_area, random);
     railway.run_for(2 * SECOND);
     railway.run_faults(4 * SECOND);
-    match seed % 4 {
-        1 => railway.run_random_recovery(),
-        3 => railway.run_contended_recovery(),
-        _ => railway.run_stop(),
+    match (seed % 4, upgraded_area) {
+        (1, None) => {
+            let area = railway.draw_area();
+            railway.run_random_recovery(area);
+        }
+        (3, None) => railway.run_contended_recovery(),
+        (_, None) => railway.run_stop(),
+        (0 | 1, Some(area)) => {
+            railway.run_upgrade_start(area);
+            railway.run_random_recovery(area);
+        }
+        (remainder, Some(area)) => {
+            if remainder == 3 {
+                railway.run_random_recovery(area);
+            }
+            railway.run_upgrade_start(area);
+            railway.run_stop();
+            railway.run_upgrade_end(area);
+        }
     }
     railway.run_faults(2 * SECOND);
     railway.run_final_checks();
@@ -87,8 +106,17 @@ impl Railway {
     }
 
     pub(super) fn wait_until(&mut self, event: &str, condition: impl Fn(&Self) -> bool) {
-        if !self.run_until(SETTLING_TIMEOUT_US, condition) && self.report.violations.is_empty() {
-            let message = format!("timeout_us={SETTLING_TIMEOUT_US} has passed before {event}");
+        self.wait_for(SETTLING_TIMEOUT_US, event, condition);
+    }
+
+    pub(super) fn wait_for(
+        &mut self,
+        timeout_us: Micros,
+        event: &str,
+        condition: impl Fn(&Self) -> bool,
+    ) {
+        if !self.run_until(timeout_us, condition) && self.report.violations.is_empty() {
+            let message = format!("timeout_us={timeout_us} has passed before {event}");
             self.report
                 .add_violation(self.now, Check::Progress, message);
         }
@@ -139,7 +167,7 @@ impl Railway {
 
     /// Recovers `area` from `survivor_count` disks, and lifts the stop as early as possible. With 1 or
     /// 2, the other replicas keep ordering for the processes that `is_outdated`, by index.
-    fn recover_area(
+    pub(super) fn recover_area(
         &mut self,
         area: AreaId,
         survivor_count: usize,
@@ -206,11 +234,8 @@ impl Railway {
         self.end_old_epoch(area);
     }
 
-    fn run_random_recovery(&mut self) {
-        let (area, outdated_mask) = (
-            self.draw_area(),
-            self.random.random::<u8>() | self.random.random::<u8>(),
-        );
+    fn run_random_recovery(&mut self, area: AreaId) {
+        let outdated_mask = self.random.random::<u8>() | self.random.random::<u8>();
         let survivor_count = self.random.random_range(1..=4);
         if self.recover_area(area, survivor_count, |index| {
             outdated_mask >> index & 1 == 1
@@ -267,5 +292,7 @@ impl Railway {
             }
         };
         self.check_availability(!is_upward, Some(dead_area), timeout_us);
+        (self.areas.iter_mut()).for_each(|area| area.get_newest_scheduler().end_faults());
+        self.check_catch_up();
     }
 }

@@ -6,7 +6,7 @@ use super::{CONSOLE_INDEX, FIRST_GATEWAY_INDEX, Railway, STEP_US, get_gateway_in
 use crate::switches::Controller;
 use crate::{MILLISECOND, Micros};
 use vumara_authority::BlockId;
-use vumara_client::Event;
+use vumara_client::{DeviceHandle, Event};
 use vumara_layout::AreaId;
 use vumara_protocol::{DeviceClass, ReplicaMask};
 
@@ -68,24 +68,44 @@ impl Railway {
             return;
         };
         let console = &mut self.consoles[area.index()];
-        let client = self.processes[CONSOLE_INDEX]
-            .client
-            .get_area_client_mut(area);
+        let process = &mut self.processes[CONSOLE_INDEX];
+        let client = process.client.get_area_client_mut(area);
         for handle in console.handles {
             if !client.has_pending_command(handle) {
                 let ticket = client.send_command(self.now, handle, &command);
                 let ticket = ticket.expect("no command is outstanding");
                 console.work_tickets.push((handle, ticket, task_id));
+                process.records[area.index()].add_wait(
+                    self.now,
+                    DeviceHandle::Dispatcher(handle),
+                    ticket,
+                );
             }
         }
     }
 
     pub(super) fn handle_controller_event(&mut self, index: usize, area: AreaId, event: &Event) {
-        for controller in &mut self.controllers {
-            let position = controller.position;
-            if (get_process_index(position), get_area(position)) == (index, area) {
-                controller.handle_event(self.now, event, &mut self.switches);
+        for controller_index in 0..self.controllers.len() {
+            let controller = &mut self.controllers[controller_index];
+            let (position, device) = (
+                controller.position,
+                DeviceHandle::Controller(controller.handle),
+            );
+            if (get_process_index(position), get_area(position)) == (index, area)
+                && let Some(issued_at) =
+                    controller.handle_event(self.now, event, &mut self.switches)
+            {
+                self.check_wait(index, area, device, issued_at);
             }
+        }
+    }
+
+    pub(super) fn check_controller_waits(&mut self) {
+        let waits = (self.controllers.iter())
+            .filter_map(|it| Some((it.position, it.handle, it.waits.front()?.1)));
+        for (position, handle, issued_at) in Vec::from_iter(waits) {
+            let (index, area) = (get_process_index(position), get_area(position));
+            self.check_wait(index, area, DeviceHandle::Controller(handle), issued_at);
         }
     }
 

@@ -6,12 +6,13 @@ use super::process::{DeviceProcess, derive_keys};
 use crate::switches::{Switches, get_leg};
 use crate::{MILLISECOND, Micros, Random};
 use rand::RngExt;
-use vumara_client::{NetworkRequest, NetworkTrainHandle};
+use vumara_client::{DeviceHandle, NetworkRequest, NetworkTrainHandle, Ticket, TrainHandle};
 use vumara_layout::{AreaId, Network, NetworkSegment};
 use vumara_protocol::DeviceClass;
 
 /// Each process has one train.
 pub(super) const HANDLE: NetworkTrainHandle = NetworkTrainHandle(0);
+const AREA_HANDLE: DeviceHandle = DeviceHandle::Train(TrainHandle(0));
 const MAX_INTERVAL_US: Micros = 400 * MILLISECOND;
 const MAX_POSITION_COUNT: usize = 12;
 const MAX_EXTENSION_LENGTH: u32 = 6;
@@ -63,6 +64,7 @@ impl Train {
         let (client, keys) = (&mut process.client, (0..).map(AreaId).zip(keys).collect());
         let group = client.add_group();
         (client.add_train(now, group, keys)).expect("the keys are the train's");
+        (process.records.iter_mut()).for_each(|it| it.add_wait(now, AREA_HANDLE, Ticket::OPEN));
         (process.files.stops.iter()).for_each(|area| client.restore_stop(HANDLE, *area));
         for (&area, blocks) in &process.files.blocks {
             client.restore_blocks(HANDLE, area, blocks.clone());
@@ -191,7 +193,10 @@ impl Train {
         }
         let request = self.create_request(process);
         tracing::debug!(time_us = now, positions = ?self.positions, ?request);
-        (process.client.send_request(now, HANDLE, &request)).expect("the path is connected");
+        let tickets = process.client.send_request(now, HANDLE, &request);
+        for (area, ticket) in tickets.expect("the path is connected") {
+            process.records[area.index()].add_wait(now, AREA_HANDLE, ticket);
+        }
     }
 
     fn create_request(&self, process: &DeviceProcess) -> NetworkRequest {

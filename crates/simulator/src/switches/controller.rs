@@ -14,7 +14,7 @@ pub(super) const COMMAND_LIFETIME_US: Micros = SECOND;
 pub(crate) struct Controller {
     pub(crate) position: u32,
     pub(crate) block: BlockId,
-    handle: ControllerHandle,
+    pub(crate) handle: ControllerHandle,
     pub(crate) due_at: Micros,
     /// The unanswered tickets, oldest first, with the times at which they were issued.
     pub(crate) waits: VecDeque<(Ticket, Micros)>,
