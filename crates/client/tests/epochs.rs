@@ -830,3 +830,18 @@ fn a_network_train_that_has_reversed_has_no_permission_in_its_earlier_direction(
     let count_blocks = |it| network.client.get_permitted_blocks(now, train, &[it]).len();
     assert_eq!([forward, reverse].map(count_blocks), [1, 0]);
 }
+
+#[test]
+fn a_client_that_has_met_replicas_of_an_earlier_epoch_reaches_their_successors_within_half_a_second()
+ {
+    for duration_ms in [3_000, 3_500, 4_000, 4_500] {
+        let mut mock = MockCluster::new();
+        mock.hello_epochs = [EPOCH - 1; REPLICA_COUNT];
+        restart_replica(&mut mock, 0);
+        mock.run_for(duration_ms * MS);
+        assert_eq!(mock.client.get_replica_statuses()[0].connected_count, 0);
+        mock.hello_epochs = [EPOCH; REPLICA_COUNT];
+        mock.run_for(500 * MS);
+        assert_eq!(mock.client.get_replica_statuses()[0].connected_count, 1);
+    }
+}

@@ -321,7 +321,11 @@ impl Simulation {
     }
 
     /// One of `replicas` that is running and correct, and does not yet answer from above `height`.
-    pub(crate) fn find_lagging_replica(&self, replicas: ReplicaMask, height: u64) -> Option<ReplicaId> {
+    pub(crate) fn find_lagging_replica(
+        &self,
+        replicas: ReplicaMask,
+        height: u64,
+    ) -> Option<ReplicaId> {
         (replicas.difference(self.world.safety.faulty).iter()).find(|replica| {
             self.hosts[replica.index()].is_running()
                 && self.hosts[replica.index()].get_replying_height() <= Some(height)

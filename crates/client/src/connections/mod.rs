@@ -465,6 +465,8 @@ impl Connections {
             _ if now >= stream.opened_us + STABLE_AFTER_US => 0,
             ConnectionError::Timeout | ConnectionError::SealKeyRetired => 0,
             ConnectionError::Io(_) => MAX_IO_BACKOFF_US,
+            // A correct replica of the client's epoch may replace this one at any moment.
+            ConnectionError::WrongPeer { epoch, .. } if epoch < self.epoch => MAX_IO_BACKOFF_US,
             _ => MAX_BACKOFF_US,
         };
         self.close_stream(id);

@@ -11,7 +11,8 @@ use vumara_client::{DeviceHandle, Event, Ticket};
 use vumara_history::{CheckOptions, History, Recorder, Stream, check_history};
 use vumara_layout::AreaId;
 use vumara_protocol::{
-    ClusterId, DeviceClass, InputKind, Outcome, PublicKey, ReplicaId, ReplicaMask, SignedMessage, Verifier,
+    ClusterId, DeviceClass, InputKind, Outcome, PublicKey, ReplicaId, ReplicaMask, SignedMessage,
+    Verifier,
 };
 
 /// A call that has no answer.
