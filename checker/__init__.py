@@ -14,6 +14,6 @@ Beyond the limits of any history:
   `is_in_force`, a train's details beyond its serial, or that a permit is used up.
 - It does not check that a block which is given back unused keeps its passage.
 - It sees what a controller reports and is told, but not when a switch moves. A limit of 20 km/h
-  counts as explained in any block that has had a clamp.
+  counts as explained in any block that may have a clamp.
 - It does not check whether a ticket that a reply names was due and older.
 """

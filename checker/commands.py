@@ -234,11 +234,17 @@ class CommandEffects:
         )
 
     def has_clamp(self, block: int, position: int) -> bool:
-        """Returns whether a switch of `block` may ever have been clamped before `position`."""
+        """Returns whether a switch of `block` may be clamped at `position`."""
         commands = self.find_effective_commands("ClampSwitch", block)
-        return any(
-            it.command[3] is not None and it.operation.earliest < position for it in commands
-        )
+        for clamp in (each for each in commands if each.command[3] is not None):
+            absences = (
+                each.operation.earliest
+                for each in commands
+                if each.reply and each.command[2:] == (clamp.command[2], None)
+            )
+            if position in build_lifetime(clamp, 1, (), absences).possible:
+                return True
+        return False
 
     def collect_revocations(self) -> dict[int, list[Operation]]:
         """Returns, by device, the commands that may have revoked its keys."""

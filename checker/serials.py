@@ -1,5 +1,6 @@
 """Rule 24: a command applies exactly to the restriction or removal that its sender saw."""
 
+from bisect import bisect_left
 from collections import defaultdict
 from dataclasses import dataclass
 
@@ -51,6 +52,8 @@ class SerialChecker:
         self.creations: dict[ObjectKey, list[Creation]] = defaultdict(list)
         # The buckets in which a creation may count as a reuse, and whether it certainly does.
         self.used_buckets: dict[ObjectKey, bool] = {}
+        # The sorted positions and numbers of the answered creations whose serial was shown.
+        self.shown_numbers: list[tuple[int, int]] = []
         # The commands of switches take numbers too.
         has_gaps = effects.header.has_operators or effects.header.has_switch_control
         self.next_numbers = range(INFINITY if has_gaps else 1)
@@ -104,6 +107,20 @@ class SerialChecker:
             self.add_violation("durability", command, f"no creation has serial={epoch}.{number}")
         elif len(creations) == 1:
             creations[0].numbers = range(number, number + 1)
+            if creations[0].operation.decision is not None:
+                self.check_number_order(command, creations[0].operation.earliest, number)
+
+    def check_number_order(self, command: Command, position: int, number: int) -> None:
+        """Numbers rise in the order of creation, also where they have gaps."""
+        entries, entry = self.shown_numbers, (position, number)
+        index = bisect_left(entries, entry)
+        if entries[index : index + 1] == [entry]:
+            return
+        is_above_earlier = index == 0 or entries[index - 1][1] < number
+        if is_above_earlier and (index == len(entries) or number < entries[index][1]):
+            entries.insert(index, entry)
+        else:
+            self.add_violation("durability", command, f"{number=} breaks the order of creation")
 
     def is_mismatch(self, command: Command, creation: Creation) -> bool | None:
         """Returns whether `command` must not apply to `creation`, or None if that is uncertain."""

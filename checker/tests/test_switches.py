@@ -28,7 +28,9 @@ from .builder import (
     encode_u32,
 )
 from .test_changes import FIRST_ADDED_DEVICE, apply_change
+from .test_dispatching import HELD_BY_SECOND_TRAIN, queue_second_train
 from .test_epochs import recover
+from .test_violations import CLOSURE
 
 CONTROLLER = FIRST_DISPATCHER + 2
 ADDED_CONTROLLER = FIRST_ADDED_DEVICE + 2
@@ -221,6 +223,18 @@ def request_inside(it: HistoryBuilder) -> None:
 def lose_grant(it: HistoryBuilder) -> None:
     it.send_move(0, [0, 1])
     report_clear(it)
+
+
+def impose_two_closures(it: HistoryBuilder) -> None:
+    for identifier in (7, 8):
+        it.impose_restriction(identifier, CLOSURE)
+
+
+def show_serials(*numbers: int) -> Script:
+    """Lists the restrictions 7 and 8 with these serial numbers."""
+    entries = (struct.pack("<I8xIQI", 7 + index, 0, it, 0) for index, it in enumerate(numbers))
+    reply = struct.pack("<BI", 14, len(numbers)) + b"".join(entries) + b"\x00"
+    return lambda it: it.send_command(b"\x14" + encode_u32(0), reply)
 
 
 def meet_clamp(it: HistoryBuilder) -> None:
@@ -432,6 +446,27 @@ CASES: dict[str, tuple[Callable[[], HistoryBuilder], Script, Script, Script, str
     "speed over a clamp": (
         build_idle, join_scripts(answer_report(UNDETECTED, IDLE), confirm_command(encode_clamp(0))),
         answer_move(False, 20), answer_move(False), "rules",
+    ),
+    "speed limit of a removed clamp": (
+        build_idle,
+        join_scripts(
+            confirm_command(encode_clamp(1)), confirm_command(encode_clamp(None)),
+            answer_report(RIGHT, IDLE),
+        ),
+        answer_move(False), answer_move(False, 20), "justification",
+    ),
+    "overtaking after a removed clamp": (
+        build_clamped,
+        join_scripts(
+            confirm_command(encode_clamp(None)), answer_report(RIGHT, IDLE), queue_second_train,
+        ),
+        lambda it: it.request_move(0, [0, 1], HELD_BY_SECOND_TRAIN), answer_move(False), "rules",
+    ),
+    "shared serial of restrictions": (
+        build_idle, impose_two_closures, show_serials(3, 5), show_serials(3, 3), "durability",
+    ),
+    "falling serial of restrictions": (
+        build_idle, impose_two_closures, show_serials(3, 5), show_serials(5, 3), "durability",
     ),
     "delayed confirmation of a removed clamp": (
         build_clamped, confirm_command(encode_clamp(None)),

@@ -75,6 +75,7 @@
 //!   answer depends on it. A lost session shows only as a missed deadline.
 //! - A history shows no movement of a switch, so it cannot show a controller that breaks rule 31.
 //!   Under control, the serial of a restriction or removal is known only once a query has shown it.
+//!   Shown serials must rise in the order of creation.
 //! - Acknowledgements have no signatures, so the checker relies on the client for their count.
 //! - Logical time is invisible. `Unknown` is accepted for a report over 6 s old. Both checkers
 //!   count one step per 2 s outside the `excluded_intervals`. So a block may be withheld for about
@@ -290,11 +291,14 @@ impl Timelines {
             let (mut sensors, mut trains) = (SensorShard::default(), Vec::new());
             let (mut controllers, mut statistics) = (Vec::new(), Statistics::default());
             for (role, operations) in partition.join_shard(context, shard_index) {
+                let opens = sessions::list_unconfirmed_opens(&operations);
                 let chain =
                     sessions::check_device(context, revocations, operations, &mut statistics);
                 match role {
                     Role::Sensor(block) => sensors.add_sensor(context, block, &chain),
-                    Role::Train(index) => trains.push(Train::decode_chain(context, index, chain)),
+                    Role::Train(index) => {
+                        trains.push(Train::decode_chain(context, index, chain, opens))
+                    }
                     Role::Controller(block) => {
                         controllers.push(Controller::decode_chain(context, block, chain))
                     }

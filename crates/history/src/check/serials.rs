@@ -84,6 +84,8 @@ struct SerialTracker<'a> {
     objects: BTreeMap<ObjectId, ObjectHistory<'a>>,
     /// The buckets in which a creation may count as a reuse, and whether it certainly does.
     used_buckets: BTreeMap<ObjectId, bool>,
+    /// The serial number that a reply has shown, by the position of its answered creation.
+    shown_numbers: BTreeMap<Position, u64>,
     answered_creation_count: u64,
     unanswered_creation_count: u64,
 }
@@ -162,7 +164,26 @@ impl<'a> SerialTracker<'a> {
             let creation = &mut self.objects.entry(id).or_default().creations[0];
             creation.epoch = Some(serial.epoch);
             creation.numbers = serial.number..=serial.number;
+            let step = creation.step;
+            let is_answered = step.reply.is_some() && step.dispatcher != RECOVERY_OWNER;
+            if is_answered && !self.insert_number(step.window.from, serial.number) {
+                let reason = format!("serial={serial} of {id:?} breaks the order of creation");
+                self.context
+                    .report_violation(Promise::Durability, subject, reason);
+            }
         }
+    }
+
+    /// Returns whether the numbers still rise with the position, as they must despite any gaps.
+    fn insert_number(&mut self, position: Position, number: u64) -> bool {
+        let earlier = self.shown_numbers.range(..position).next_back();
+        let later = (self.shown_numbers.range(position..)).find(|it| *it.0 > position);
+        let is_in_order =
+            earlier.is_none_or(|it| *it.1 < number) && later.is_none_or(|it| number < *it.1);
+        if is_in_order {
+            self.shown_numbers.insert(position, number);
+        }
+        is_in_order
     }
 
     fn record_use(&mut self, id: ObjectId, step: &CommandStep) {
@@ -272,6 +293,7 @@ pub(super) fn match_objects(
         step_bounds,
         objects: BTreeMap::new(),
         used_buckets: BTreeMap::new(),
+        shown_numbers: BTreeMap::new(),
         answered_creation_count: 0,
         unanswered_creation_count: 0,
     };

@@ -87,6 +87,18 @@ fn collect_rotations(operations: &[Operation]) -> Rotations {
     rotations
 }
 
+/// Returns the key generation and session of each open that may have succeeded without an answer
+/// that says so. A resent one can get a refusal after its first copy has succeeded.
+pub(super) fn list_unconfirmed_opens(operations: &[Operation]) -> Vec<(u16, u32)> {
+    let is_unconfirmed = |operation: &&Operation| {
+        operation.input.header.kind == InputKind::Open
+            && (operation.response.as_ref()).is_none_or(|it| it.outcome != Outcome::SessionOpened)
+    };
+    (operations.iter().filter(is_unconfirmed))
+        .map(|it| (it.input.header.generation, it.input.header.session))
+        .collect()
+}
+
 pub(super) fn classify_device(header: &Header, device: Device) -> Option<DeviceClass> {
     match device {
         Device::Sensor(block) => Some(DeviceClass::Sensor(block.0)),

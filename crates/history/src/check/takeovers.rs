@@ -38,7 +38,14 @@ fn list_opens(context: &Context<'_>, train: &Train) -> Vec<Interval<Withholder>>
             generation,
             number.saturating_sub(step.request.is_none().into()),
         );
-        if session.replace(step.session) != Some(previous) {
+        let may_have_lost_open = match session.replace(step.session) {
+            // A key rotation restarts the session numbers, so its first open skips none.
+            Some(last) if last.0 < generation && previous.1 == 0 => {
+                (train.unconfirmed_opens.iter()).any(|it| (last..previous).contains(it))
+            }
+            last => last != Some(previous),
+        };
+        if may_have_lost_open {
             add_open(&segments, Window::new(since, step.window.to));
         }
         let Some(reply) = &step.reply else {

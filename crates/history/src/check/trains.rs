@@ -68,10 +68,17 @@ pub(super) struct Train {
     pub id: TrainId,
     /// In execution order.
     pub steps: Vec<TrainStep>,
+    /// The key generation and session before each open that may have succeeded and is not in `steps`.
+    pub unconfirmed_opens: Vec<(u16, u32)>,
 }
 
 impl Train {
-    pub fn decode_chain(context: &Context<'_>, index: u32, chain: Chain) -> Self {
+    pub fn decode_chain(
+        context: &Context<'_>,
+        index: u32,
+        chain: Chain,
+        unconfirmed_opens: Vec<(u16, u32)>,
+    ) -> Self {
         let layout = &context.header.layout;
         let is_well_formed = |reply: &TrainReply, allows_trailer: bool| {
             let named_count = (u64::BITS - reply.unconfirmed_mask.leading_zeros()) as usize;
@@ -128,6 +135,7 @@ impl Train {
         Self {
             id: TrainId(index),
             steps,
+            unconfirmed_opens,
         }
     }
 }

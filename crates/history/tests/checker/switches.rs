@@ -520,3 +520,23 @@ fn recall_without_an_order_needs_a_switch_in_another_position() {
         });
     });
 }
+
+#[test]
+fn shared_or_falling_serial_of_restrictions_breaks_durability() {
+    for numbers in [[1, 1], [2, 1]] {
+        assert_detected(Promise::Durability, "order of creation", |script| {
+            for id in [1, 2] {
+                script.execute_command(DISPATCHER, &crate::degraded_working::build_closure(id, 3));
+            }
+            let first_id = vumara_authority::RestrictionId(0);
+            script.execute_command(DISPATCHER, &Command::ListRestrictionDetails { first_id });
+            script.alter_decision(|reply| {
+                if let CommandReply::RestrictionDetails { entries, .. } = reply {
+                    for (entry, number) in entries.iter_mut().zip(numbers) {
+                        entry.serial.number = number;
+                    }
+                }
+            });
+        });
+    }
+}

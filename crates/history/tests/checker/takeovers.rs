@@ -100,6 +100,51 @@ fn an_open_does_not_explain_the_holder_of_a_later_grant() {
     });
 }
 
+/// The eastbound train's release loses its answer, and the train then rotates its keys.
+fn release_before_rotation(script: &mut Script, has_lost_open: bool) {
+    script.execute_move(EASTBOUND_TRAIN, 5);
+    let header = InputHeader {
+        device: DeviceId(EASTBOUND_TRAIN),
+        session: 1,
+        reference_height: 1,
+        ..InputHeader::default()
+    };
+    let mut inputs = Vec::from_iter(has_lost_open.then(|| script.service.create_open(header)));
+    let release = Request::Move {
+        path: vec![SegmentId(0)],
+        marks: 1,
+    };
+    let release_header = InputHeader {
+        kind: InputKind::Request,
+        session: 1 + u32::from(has_lost_open),
+        sequence: 1_000,
+        ..header
+    };
+    inputs.push(Input::new(release_header, &release.encode()));
+    for input in inputs {
+        script.service.log_entry(Entry::Input(input.clone()));
+        script.execute_unrecorded(vec![input]);
+    }
+    let rotation = script.service.create_open(InputHeader {
+        generation: 1,
+        session: 0,
+        ..header
+    });
+    execute_logged(script, rotation);
+}
+
+#[test]
+fn a_key_rotation_explains_a_holder_only_after_an_open_without_an_answer() {
+    assert_detected(Promise::Justification, "block=4", |script| {
+        release_before_rotation(script, false);
+        assert_eq!(query_holder(script), None);
+    });
+    let mut script = Script::new(false);
+    release_before_rotation(&mut script, true);
+    assert_eq!(query_holder(&mut script), Some(TrainId(0)));
+    assert_eq!(script.service.check_history().violations, []);
+}
+
 #[test]
 fn grant_within_the_removal_wait_after_an_open_breaks_exclusion() {
     assert_detected(
