@@ -13,5 +13,5 @@
 | A failure left no logs. | `TestDirectory` and `conftest.py` keep and print them, with the machine's load. |
 
 - **Tests:** `failed_assertion_on_a_report_saves_the_logs_of_all_replicas`, `test_log_of_a_crashed_case_is_kept_and_printed`.
-- **Not restored:** CI asserts no deadline on processes, and its consoles wait 60 s or more, because 2 busy cores have stalled ordering for 10 s. `VUMARA_TEST_DEADLINES=1` has not run on an idle machine.
+- **Not restored:** CI asserts no deadline on processes, and its consoles wait 60 s or more, because 2 busy cores have stalled ordering for 10 s. With `VUMARA_TEST_DEADLINES=1`, the upgrade, the recovery, the switches and the client's changes passed once on release builds. The other tests have not run with it.
   Two expected failures stay non-strict, since their trigger depends on timing. `old_disk_votes_twice` missed its bug in 2 of 2 runs under load.
