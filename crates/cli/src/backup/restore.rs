@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use vumara_config::{ClusterConfig, ClusterDirectory, ReplicaKeys};
+use vumara_execution::read_snapshot_changes;
 use vumara_protocol::{Digest, MATCH_QUORUM, ReplicaId, SnapshotImage};
 use vumara_recovery::check_genesis_version;
 use vumara_server::ReplicaConfig;
@@ -116,32 +117,34 @@ fn find_later_epoch(cluster: &ClusterConfig) -> Option<u32> {
     (state.epoch > cluster.epoch).then_some(state.epoch)
 }
 
-/// Makes `sources` hold the program that the replica must run after the last upgrade, and fails
+/// Makes `sources` hold the program that the replica must run after the last upgrade or recovery, and fails
 /// unless the backup or this process has it. Returns the pin that must replace the saved one.
 fn add_current_program(
     epoch: u32,
     release: &ClusterRelease,
     sources: &mut Sources,
 ) -> Result<Option<Pin>> {
-    let Some(certificate) = &release.certificate else {
+    let upgrade_number = release.get_upgrade_number();
+    let certified = (release.certificate.as_ref()).map(|it| it.statement.release.program_digest);
+    // As in `vumara recover install`, a cluster that has never upgraded runs the installed program.
+    if certified.is_none()
+        && (release.running_digests.is_empty() || !has_inherited_upgrade(sources)?)
+    {
         return Ok(None);
-    };
-    let (upgrade_number, certified) =
-        (certificate.statement.number, &certificate.statement.release);
+    }
     let (own_digest, pin_name) = (compute_running_digest()?, get_program_name(Pin::FILE_NAME));
     let is_saved = |digest: Digest| sources.contains_key(&get_program_name(digest));
     let saved_pin = read_saved_pin(sources)?.filter(|it| it.is_applicable(epoch, upgrade_number));
-    // A pin on the other replicas may have replaced a release that fails.
+    // No certificate names the program of a recovery, or a pin that has replaced a failing release.
     let mut candidates = Vec::from_iter(saved_pin.map(|it| it.program_digest));
-    if !release.running_digests.contains(&certified.program_digest) {
+    if certified.is_none_or(|it| !release.running_digests.contains(&it)) {
         candidates.extend(&release.running_digests);
     }
-    candidates.push(certified.program_digest);
+    candidates.extend(certified);
     let Some(&digest) = (candidates.iter()).find(|&&it| is_saved(it) || it == own_digest) else {
         bail!(
-            "the cluster has upgraded to version={} since the backup: run this command with that release's vumara, \
-             which has program_digest={}",
-            certified.version,
+            "the cluster has upgraded since the backup: run this command with that release's vumara, which has \
+             program_digest={}",
             candidates[usize::from(saved_pin.is_some())]
         );
     };
@@ -151,11 +154,18 @@ fn add_current_program(
         sources.insert(get_program_name(digest), (find_running_program()?, 0o755));
     }
     sources.remove(&pin_name);
-    Ok((digest != certified.program_digest).then_some(Pin {
+    Ok((Some(digest) != certified).then_some(Pin {
         epoch,
         upgrade_number,
         program_digest: digest,
     }))
+}
+
+/// Returns whether an epoch before that of `sources` has confirmed an upgrade.
+fn has_inherited_upgrade(sources: &Sources) -> Result<bool> {
+    let bytes = fs::read(get_source(sources, ClusterDirectory::GENESIS_FILE)?)?;
+    let changes = read_snapshot_changes(&SnapshotImage::new(Default::default(), bytes));
+    Ok(changes.is_some_and(|it| it.has_upgrade()))
 }
 
 fn get_program_name(file_name: impl Display) -> String {

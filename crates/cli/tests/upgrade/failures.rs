@@ -130,3 +130,20 @@ fn no_trial_and_no_listener_outlives_its_owner() {
         result.is_err_and(|it| it.kind() == std::io::ErrorKind::ConnectionRefused)
     });
 }
+
+#[test]
+fn a_backup_from_before_a_recovery_is_pinned_to_the_recovering_program() {
+    let mut cluster = start_cluster();
+    write_program(&cluster, "first", "");
+    let digest = stage_program(&cluster, ALL, "first");
+    apply_change(&cluster, &format!("--release {digest}"));
+    wait_for_upgrade(&cluster, ALL, 1);
+    expect_status(&cluster, "backup replica-4 --output saved", 0);
+    ALL.for_each(|index| cluster.kill_replica(index));
+    recover_from_4_disks(&mut cluster, &[0, 1, 2, 3]);
+    cluster.start_replicas([0, 1, 2, 3, 5, 6]);
+    let line = "restore saved --output restored --cluster replica-0 --key replica-4/replica.key";
+    expect_status(&cluster, line, 0);
+    let read_pin = |name| fs::read(cluster.directory.0.join(name).join("programs/pinned")).unwrap();
+    assert_eq!(read_pin("restored"), read_pin("replica-4"));
+}
