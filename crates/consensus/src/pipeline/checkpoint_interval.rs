@@ -63,4 +63,21 @@ mod tests {
             assert_eq!(interval.get_agreed_ms(), expected_ms, "{stated_ms:?}");
         }
     }
+
+    /// Three replicas have 7,001 ms and four 8,000, and the first lacks its link to one of the four.
+    #[test]
+    #[should_panic(expected = "the medians differ")]
+    fn replicas_with_unequal_settings_and_different_live_peers_agree() {
+        let compute_median = |stated_ms: &[u16]| {
+            let mut interval = CheckpointInterval::new(&Settings {
+                checkpoint_interval_ms: 7_001,
+                ..Settings::default()
+            });
+            interval.adopt_median(stated_ms.iter().copied());
+            interval.get_agreed_ms()
+        };
+        let stated_ms = [7_001, 7_001, 8_000, 8_000, 8_000, 8_000];
+        let medians = [5, 6].map(|count| compute_median(&stated_ms[..count]));
+        assert_eq!(medians[0], medians[1], "the medians differ");
+    }
 }
