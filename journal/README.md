@@ -9,6 +9,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 
 - [parallel-sets](parallel-sets.md): why every replica proposes a set, and there is no leader.
 - [progress](progress.md): keeping ordering live beside liars and unequal replicas, and everything that a peer can move.
+- [deadline-after-outages](deadline-after-outages.md): why inputs waited after an outage, and which restored tests failed.
 - [ordering-candidate-a](ordering-candidate-a.md): the leader-based design that lost to parallel sets.
 - [agreement](agreement.md) †: how the first protocol ordered inputs with a leader.
 - [input-voting](input-voting.md) †: how replicas know that an input came from its device.

@@ -42,5 +42,5 @@ The open ticks end about 500 ms after an outage, and a new session or a command 
 | 40 seeds of overloaded links; the alarm at 6 s; seed 8 of a long overload; 16 seeds of withheld sets; reports after an outage | Restored. The alarm needed a fix. |
 | 150 variants of seed 40015360 | Restored. |
 | 150 variants of seed 40019913 | 30 missed, because of a slow rejoin. After that fix 1 does, so the seed is part of an expected failure. |
-| Lifts without a serial from a near console, on overloaded links | They miss in 2 to 5 of 11 seeds, and in none in 0.4.0. The expected failure has that console again. |
+| Lifts without a serial from a near console, on overloaded links | Restored at 300,000 reports a second, where 12 seeds take 730 to 980 ms. At 600,000, 2 of 11 seeds missed before these fixes, 3 with most of them, and none in 0.4.0, so that load is not restored. |
 | One observation per notification beside liars | Not restored. Two liars and one correct replica can make a lower height count first. Requiring 3 equal heights would silence the notifications of a device whose 3 replicas differ, to save one report. |

@@ -63,3 +63,22 @@ this machine has the same median as with a fixed 16 ms. The wait of 183 ms was d
 The next attempt should read the interval and the busy time that this machine reports, and compare a higher share than an eighth.
 
 The later change of the thread priorities, 4def8d25, affects only replicas with up to 2 cores and over 262,144 devices per core. Of these figures, that is the overload, which was not measured again on a quiet machine.
+
+## With the interval by spare cores
+
+Ordering's thread is busy for over an eighth of the time at 1x even on a fast machine, so every machine counted as slow. The share now grows with the cores, to a half with 8. Machines of 2 cores, as at full size, keep their interval.
+These are 17b849f0 and 365c4e45 in alternation, with the fixes of [outages](deadline-after-outages.md) and notifications. In the first round the host withheld 590 and 1,040 s of processor time, and in the others 10 to 68 s, more from 0.4.0.
+
+| Figure at 1x | Limit | 0.4.0 | 365c4e45 |
+|---|---|---|---|
+| Median wait, four sites, ms | | 70.7; 49.7, 49.7 | 110.1; 49.7, 49.4 |
+| Median handover there | | 154; 98, 98 | 313; 98, 98 |
+| Longest wait, four sites, attacked | 150 | 169; 133, 124 | 517; 129, 125 |
+| Longest handover in those runs | 500 | 454; 416, 414 | 1,070; 389, 388 |
+| Longest stop in those runs | 300 | 264; 234, 228 | 545; 233, 227 |
+| Cores in those runs | | 1.25; 1.13, 1.15 | 1.05; 0.98, 0.95 |
+| Longest wait, one machine, attacked | | 1,369; 81, 106 | 221; 48, 53 |
+| 2 crashes and an eighth of a core | 500 | Not run | 305; 319, 275 |
+| 2 liars and a quarter of a core | 1,000 | Not run | 609; 524, 529 |
+
+So the lost figures are back in the two usable rounds. The shorter ticks cost about 40 ms beside the replica with an eighth of a core, and 0.12 cores on four sites. The other rows of the manual are still those of 3edd964e.

@@ -1,6 +1,7 @@
 //! National loads on links with loss and limited bandwidth.
 
 use crate::support::*;
+use vumara_authority::{Command, RestrictionId};
 use vumara_simulator::{Config, Fault, MILLISECOND, SECOND, Topology};
 
 /// A railway of 4,000 trains and 60,000 sensors.
@@ -138,18 +139,34 @@ fn seeds_24_to_39_keep_the_deadline_3_s_after_an_overload_of_the_links() {
     check_seeds(24..40, check_recovery_of_slow_links);
 }
 
-/// Such a lift waits for a probe, so it is ordered twice. About half of the seeds miss the deadline.
 #[test]
-#[should_panic(expected = "the deadline is missed during the overload")]
-fn lifts_without_a_serial_keep_the_deadline_in_an_overload_of_the_links() {
-    for seed in 0..12 {
+fn lifts_without_a_serial_from_a_near_console_keep_the_deadline_in_an_overload_of_the_links() {
+    for seed in 0..8 {
         let mut cluster = Cluster::start(Config {
             seed,
             is_overloaded: true,
             ..create_slow_link_config(100_000)
         });
         cluster.simulation = cluster.simulation.omit_serials();
-        overload_cluster(cluster, 300_000, 3_000);
+        overload_cluster(cluster, 300_000, 3_000).finish_within(1_000);
+    }
+}
+
+/// Such a lift waits for a probe, so it takes two round trips. Next to the replicas, they take under
+/// 1 s in most seeds, so this console is 150 ms away.
+#[test]
+#[should_panic(expected = "the deadline is missed during the overload")]
+fn lifts_without_a_serial_keep_the_deadline_in_an_overload_of_the_links() {
+    for seed in 1..12 {
+        let mut cluster = Cluster::start_scripted(Config {
+            seed,
+            device_delay_us: 75 * MILLISECOND,
+            is_overloaded: true,
+            ..create_slow_link_config(100_000)
+        });
+        let id = RestrictionId(0);
+        (0..30).for_each(|_| cluster.simulation.send_command(Command::Lift { id }));
+        overload_cluster(cluster, 600_000, 0);
     }
 }
 
