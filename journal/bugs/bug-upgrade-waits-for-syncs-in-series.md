@@ -12,4 +12,4 @@ Reusing the checkpoint's file in place of the converted one was rejected: it hel
 
 **Test.** `upgrade_keeps_the_deadline_if_a_snapshot_takes_300_ms`, `a_conversion_writes_no_snapshot_and_has_6_syncs_in_series`. The variant with 500 ms is expected to fail.
 
-**Cost.** The data directory's file system must have hard links.
+**Cost.** None. The first version failed on a file system without hard links, as a model tester noticed. There the record is now copied, which is a third write: `a_file_system_without_hard_links_keeps_the_state_in_a_copy`.

@@ -237,3 +237,16 @@ fn a_damaged_complete_record_loses_nothing() {
     disk.0.lock().inodes[index].visible[0] ^= 1;
     assert_eq!(installation.read_record().unwrap(), Some((record, false)));
 }
+
+#[test]
+fn a_file_system_without_hard_links_keeps_the_state_in_a_copy() {
+    let (disk, record, _, image) = create_disk();
+    disk.0.lock().lacks_hard_links = true;
+    let (installation, path) = (open_installation(&disk, IDENTITY), Path::new("data"));
+    installation.write_record(&record).unwrap();
+    let import = || import_pending_upgrade(&installation, Arc::new(disk.clone()), path, IDENTITY);
+    import().unwrap();
+    disk.lose_power(&mut StdRng::seed_from_u64(0));
+    let mut upgrade = import().unwrap().unwrap();
+    assert_eq!(upgrade.take_state(&installation), Some(image));
+}

@@ -80,7 +80,12 @@ impl UpgradeFile {
             }
             // Unlike a rename, this cannot lose both names.
             let [pending, source] = [PENDING_NAME, SOURCE_NAME].map(|it| self.0.path.join(it));
-            (self.0.file_system.link_file(&pending, &source)).describe_failure("link", &source)?;
+            if self.0.file_system.link_file(&pending, &source).is_err() {
+                // The file system may have no hard links.
+                if let Some(record) = self.read_record()?.filter(|it| it.is_pending) {
+                    self.write_file(SOURCE_NAME, &record.bytes)?;
+                }
+            }
         }
         self.write_file(COMPLETE_NAME, bytes)
     }

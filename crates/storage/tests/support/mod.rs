@@ -39,6 +39,7 @@ pub struct Disk {
     /// Operations fail once this reaches zero.
     pub remaining_operations: Option<u32>,
     pub sync_count: usize,
+    pub lacks_hard_links: bool,
     /// The caller of each sync of a file or a directory.
     pub syncing_threads: Vec<thread::ThreadId>,
     /// How long the sync of a file takes.
@@ -136,6 +137,9 @@ impl FileSystem for MemoryFileSystem {
 
     fn link_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
         let mut disk = self.begin_operation()?;
+        if disk.lacks_hard_links {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
         let index = *disk.names.get(source).ok_or(io::ErrorKind::NotFound)?;
         match disk.names.insert(destination.to_owned(), index) {
             None => Ok(()),
