@@ -79,6 +79,7 @@ fn claim_behind_a_parked_train_ends_within_20_s() {
     let (mut fixture, renew_claim) = start_claim();
     for _ in 0..10 {
         fixture.run_seconds(2);
+        fixture.report(1..4, Clear);
         renew_claim(&mut fixture);
     }
     let reply = fixture.send_request(0, &build_move(&[0, 2]));
