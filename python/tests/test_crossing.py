@@ -244,6 +244,15 @@ def test_repetition_extends_a_network_train_although_an_equal_request_follows(sc
     assert script.list_permitted() == PATH[:2]
 
 
+def test_equal_request_follows_the_answer_to_an_earlier_one(script):
+    for _ in range(2):
+        script.planner.request_path(PATH[:2], [1])
+    script.accept_request(0)
+    assert (script.get_requests(), script.list_permitted()) == ([Enter((0, 2), 0), None], PATH[:2])
+    script.accept_request(0)
+    assert script.get_requests() == [None, None]
+
+
 def test_stop_of_an_area_beyond_a_gap_applies_after_a_restart():
     script = Script([(0,), None])
     script.planner.restore_stop(1)

@@ -106,6 +106,8 @@ class AreaState:
     _may_have_ticket: bool = False
     _is_recalled: bool = False
     _requested_ms: int = 0
+    is_renewal_deferred: bool = False
+    """The application has renewed the last request, whose answer may precede that call."""
     _latency_ms: int = 0
 
     @property
@@ -246,6 +248,7 @@ class AreaState:
     def send_request(self, request: Request) -> None:
         """Send `request` in place of the last one."""
         self.has_restored_stop, self.is_request_lost = self.is_stopping, False
+        self.is_renewal_deferred = False
         self.train.send_request(request)
         self._requested_ms = self.train.read_clock_ms()
         if self.unanswered_since_ms is None:

@@ -290,7 +290,9 @@ class Planner:
             if not area.takes_requests or (area.is_idle and index not in path_areas):
                 continue
             request, last = self._build_request(index, parts, is_renewal), area.train.request
-            if area.is_idle:
+            if area.is_renewal_deferred and area.unanswered_since_ms is None:
+                is_due = True
+            elif area.is_idle:
                 is_due = bool(request.path)
             elif area.is_request_lost or last is None:
                 is_due = True
@@ -301,6 +303,8 @@ class Planner:
                 is_due = is_changed and not area.is_settled_at(request.path)
             if is_due:
                 area.send_request(request)
+            else:
+                area.is_renewal_deferred |= is_renewal and bool(request.path)
 
     def _send_refused_move(self, is_renewal: bool) -> None:
         """Obtain a refusal of a path without a held segment. An `Enter` would release blocks."""

@@ -47,6 +47,9 @@ pub(crate) struct AreaState {
     pub(crate) unanswered_since_us: Option<u64>,
     /// When `last_request` was sent.
     requested_at_us: u64,
+    /// The application has renewed `last_request`, whose answer may precede that call. Another request
+    /// follows the answer.
+    pub(crate) is_renewal_deferred: bool,
     /// How long the newest answered request took.
     latency_us: u64,
     /// Whether the newest reply is to a request that was refused, and that omits a held block.
@@ -166,7 +169,7 @@ impl AreaState {
         self.has_restored_stop |= self.is_stopping();
         (self.last_request, self.is_request_lost) = (Some(request.clone()), false);
         self.unanswered_since_us.get_or_insert(now_us);
-        self.requested_at_us = now_us;
+        (self.requested_at_us, self.is_renewal_deferred) = (now_us, false);
         self.drop_omitted_blocks();
     }
 

@@ -204,6 +204,11 @@ impl Planner {
         self.get_area(area).unanswered_since_us.is_some()
     }
 
+    /// Returns whether the application's request will be sent to `area` after the next answer.
+    pub fn has_deferred_request(&self, area: AreaId) -> bool {
+        self.get_area(area).is_renewal_deferred
+    }
+
     /// Returns whether the newest reply of `area` lists a block, whose release it has thus not answered.
     pub fn has_listed_blocks(&self, area: AreaId) -> bool {
         self.get_area(area).has_listed_blocks
@@ -367,6 +372,7 @@ impl Planner {
             let request = self.build_request(area, &stretch, marks, is_renewal);
             let state = &mut self.areas[area.index()];
             let is_due = match &state.last_request {
+                _ if state.is_renewal_deferred && state.unanswered_since_us.is_none() => true,
                 _ if state.is_idle() => !request.get_path().is_empty(),
                 _ if state.is_request_lost => true,
                 _ if is_renewal => !state.is_awaiting(now_us, &request),
@@ -378,6 +384,8 @@ impl Planner {
             if is_due {
                 state.record_request(now_us, &request);
                 requests.push((area, request));
+            } else {
+                state.is_renewal_deferred |= is_renewal && !request.get_path().is_empty();
             }
         }
         requests

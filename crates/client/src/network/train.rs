@@ -159,7 +159,13 @@ impl NetworkTrain {
     pub(super) fn list_pending_tickets(&self) -> Vec<(AreaId, Ticket)> {
         let tickets = (0..).map(AreaId).zip(&self.tickets);
         let pending = tickets.filter(|it| self.planner.has_pending_request(it.0));
-        Vec::from_iter(pending.filter_map(|(area, ticket)| Some((area, (*ticket)?))))
+        Vec::from_iter(pending.filter_map(|(area, ticket)| {
+            let mut ticket = (*ticket)?;
+            if self.planner.has_deferred_request(area) {
+                ticket.advance();
+            }
+            Some((area, ticket))
+        }))
     }
 
     pub(super) fn update_connections(&mut self, areas: &mut [AreaClient]) {

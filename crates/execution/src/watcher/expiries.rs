@@ -12,6 +12,8 @@ use vumara_protocol::AGED_HEIGHT_INTERVAL_MS;
 pub(super) struct Expiries {
     /// The logical time of the next scan.
     horizon_ms: u64,
+    /// The expiries up to this time have been handled. Handling one again would notify in a loop.
+    handled_ms: u64,
     /// Each expiry of a held block's report or observation before `horizon_ms`, unless that was replaced.
     due_blocks: BTreeSet<(u64, BlockId)>,
 }
@@ -27,12 +29,15 @@ impl Expiries {
     /// Adds the expiries of `block`, which is held.
     #[inline]
     pub(super) fn add_block(&mut self, context: &Context<'_>, block: BlockId, has_control: bool) {
-        if let Some(expiry_ms) = context.monitor.find_clear_expiry(block) {
+        if let Some(expiry_ms) = context.monitor.find_clear_expiry(block)
+            && expiry_ms > self.handled_ms
+        {
             self.add_expiry(block, expiry_ms);
         }
         if has_control
             && !context.layout.block_switches(block).is_empty()
             && let Some(expiry_ms) = context.monitor.find_observation_expiry(block)
+            && expiry_ms > self.handled_ms
         {
             self.add_expiry(block, expiry_ms);
         }
@@ -44,7 +49,8 @@ impl Watcher {
     /// expire, so the scan waits for its end.
     pub(super) fn handle_expiries(&mut self, context: &Context<'_>, authority: &dyn Authority) {
         if self.watches.has_backlog {
-            self.expiries = Expiries::default();
+            self.expiries.horizon_ms = 0;
+            self.expiries.due_blocks.clear();
             return;
         }
         if context.time_ms >= self.expiries.horizon_ms {
@@ -54,6 +60,7 @@ impl Watcher {
                 (self.expiries).add_block(context, block, self.switches.has_control());
             }
         }
+        self.expiries.handled_ms = context.time_ms;
         let is_expired = |expiry_ms: u64| expiry_ms <= context.time_ms;
         while let Some(&(expiry_ms, block)) = self.expiries.due_blocks.first()
             && is_expired(expiry_ms)

@@ -428,3 +428,22 @@ fn a_replica_that_has_skipped_batches_or_answers_notifies_every_train() {
         );
     }
 }
+
+#[test]
+fn a_silent_controller_stops_notifying_the_holder() {
+    let mut line = Line::start(true);
+    line.execute_inputs([line.create_switch_report(0, Position(1), false)], false);
+    let requests = [(0, request_section(&[0, 2, 4]))];
+    // The proof first becomes too old for the request, and expires a step later.
+    for step_count in [8, 1] {
+        assert_eq!(
+            line.count_steps_until_notified(&[Clear; 2], &requests),
+            Some(step_count)
+        );
+    }
+    assert_eq!(
+        line.count_steps_until_notified(&[Clear; 2], &requests),
+        None
+    );
+    assert!(get_reply(line.get_state(), 0).authority[2].is_stopped);
+}

@@ -269,7 +269,7 @@ impl Fleet {
                             .devices
                             .iter()
                             .filter_map(|it| roster.get_device_id(it.class)))
-                        .for_each(|device| world.repetitions.record_connection(device));
+                        .for_each(|device| world.repetitions.record_connection(device, now));
                     }
                     process.client.handle_bytes(now, socket.connection, &bytes)
                 }

@@ -31,8 +31,10 @@ struct DeviceRecord {
     request: Option<OwnRequest>,
     /// The height of the newest certified answer, unless a later input has been sent.
     answered_height: Option<u64>,
-    /// Whether a correct replica has greeted the client since the last request.
-    has_new_connection: bool,
+    /// When a correct replica has last greeted the client, and when the last request was sent. Events
+    /// are recorded after all bytes of an instant, so their order within it is unknown.
+    connected_at: Option<Micros>,
+    requested_at: Micros,
 }
 
 #[derive(Default)]
@@ -44,8 +46,8 @@ impl RepetitionOracle {
     }
 
     /// Records that the client of `device` has a new connection to a correct replica.
-    pub(crate) fn record_connection(&mut self, device: DeviceId) {
-        self.get_record(device).has_new_connection = true;
+    pub(crate) fn record_connection(&mut self, device: DeviceId, now: Micros) {
+        self.get_record(device).connected_at = Some(now);
     }
 
     /// Records that the newest input of `device`, which has `ticket`, has a certified answer.
@@ -83,7 +85,8 @@ impl World {
         let lifetime_ms = (self.deployment.configuration.parameters).permission_lifetime_ms;
         let record = self.repetitions.get_record(header.device);
         let answered_height = record.answered_height.take();
-        let has_new_connection = std::mem::take(&mut record.has_new_connection);
+        let has_new_connection =
+            record.connected_at >= Some(std::mem::replace(&mut record.requested_at, now));
         let session = (header.generation, header.session);
         let is_repeated = |own: &&mut OwnRequest| {
             own.ticket == ticket && (own.is_settled || own.session == session)
