@@ -12,9 +12,10 @@ No reply names a journey, and areas exchange no messages.
 | How | Delete them; mark them as stopped | Mark them. An open keeps a stop, and proves no switch, so deleting a real one would lift it. |
 | A deregistration whose last `Enter` is unanswered | Fail the call; store it | Store it. An area that has never answered can hold blocks too, and the call must succeed beside a dead area. |
 | Another session has followed, and the area shows no block | Drop the deregistration; send it | Send it. An open whose answer was lost looks the same, and an old passage admits a train to an occupied block. |
+| The deletion of a delivered deregistration fails | Accept it; wait for the disk; open the next session | Open the next. The first version accepted it, and a model tester lost a running train's blocks that way. A failed write must only warn. It costs one open per area and deregistration. |
 
 **What stays.**
 
 - A late deregistration deletes the passages and yield orders that dispatchers have given since the journey's end. The area would need the time of that end, and a train has no height of an area that it cannot reach.
-- If the deletion of a delivered deregistration fails until the process ends, the next one sends it again, which releases that area's blocks. They are then [withheld](../docs/authority-rules.md#23-withheld-blocks), and the train must register.
+- A process that takes a train back with the next keys, and has not noticed the takeover, keeps its last known states. A new generation's sessions do not show it.
 - A thread writes the files, so a crash within that write can leave the blocks from before a registration.

@@ -51,9 +51,14 @@ def test_each_change_leads_to_the_exported_layout(tmp_path):
             run_vumara(cluster, f"change export-layout --output {number}.bin")
             expected = load_topology(directory / f"{number}.bin")
             assert load_current_topology(load_cluster(directory)) == expected
+            shutil.copy(directory / "changes.bin", directory / f"{number}.changes")
         for number in range(len(others)):
             shutil.copy(directory / f"{number}.bin", directory / "layout.bin")
             assert load_current_topology(load_cluster(directory)) == expected
+        # The export is newer than the links.
+        shutil.copy(directory / "2.bin", directory / "layout.bin")
+        shutil.copy(directory / "0.changes", directory / "changes.bin")
+        assert load_current_topology(load_cluster(directory)) == load_topology(directory / "2.bin")
 
 
 def write_changes(file, preamble, link, difference):

@@ -420,6 +420,23 @@ def test_stopped_block_prevents_only_a_stretch_with_a_part_in_another_area(scrip
     assert script.get_requests() == expected
 
 
+@pytest.mark.parametrize("is_noticed", [False, True])
+def test_block_under_the_rear_permits_nothing_after_a_takeover(script, is_noticed):
+    script.obtain_path()
+    script.clock.now_ms += 21_000
+    train, mismatch = script.trains[1], SessionOutcome.SESSION_MISMATCH
+    if is_noticed:
+        certify_input(train, sent=train._start_probe(), outcome=mismatch, session=2)
+        script.planner.spread_fence()
+    train.replace_keys(dataclasses.replace(train.keys, generation=int(is_noticed)))
+    certify_input(train, outcome=mismatch, session=0 if is_noticed else 2)
+    script.certify_reply(1, Described(), (0, 2, 4))
+    script.planner.request_path(PATH[1:], [3])
+    script.accept_request(1)
+    assert script.list_permitted(PATH[2:3]) == PATH[2:]
+    assert script.list_permitted(PATH[1:3]) == []
+
+
 def test_process_that_one_area_has_fenced_opens_no_session_in_another():
     script = Script(((0,), None))
     probe, mismatch = script.trains[0]._start_probe(), SessionOutcome.SESSION_MISMATCH

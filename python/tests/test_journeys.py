@@ -73,3 +73,24 @@ def test_stored_deregistration_releases_blocks_unless_another_process_has_had_th
     train = railway.start_process(0)
     railway.wait_until(lambda: not train._planner.is_deregistering(2))
     assert railway.list_held(0, 2) == expected
+
+
+def test_deregistration_whose_deletion_is_lost_spares_the_next_journey(railway):
+    train = railway.register_train(0, POSITION[:1])
+    railway.wait_until(lambda: all(train.replies))
+    railway.areas[2].kill_replicas()
+    train.send_move([])
+    train.wait_for_answers(TIMEOUT_S)
+    directory = railway.network.areas[2].cluster.link_directory
+    railway.wait_until(lambda: any(directory.glob("*.deregistration")))
+    [file] = directory.glob("*.deregistration")
+    content = file.read_bytes()
+    railway.areas[2].start_replicas()
+    railway.place_train(0, POSITION[1:])
+    train.send_registration(POSITION[1:])
+    railway.wait_until(lambda: railway.list_held(0, 2))
+    railway.trains.pop(0).close()
+    file.write_bytes(content)
+    train = railway.start_process(0)
+    railway.wait_until(lambda: not train._planner.is_deregistering(2))
+    assert railway.list_held(0, 2) == [0]

@@ -66,6 +66,7 @@ class Planner:
         # By area, the segments of the part to which its state refers.
         self._part_segments: dict[int, tuple[int, ...]] = {}
         self._is_attempt_open = False
+        self._has_stored_sessions = False
 
     @property
     def is_moving(self) -> bool:
@@ -93,7 +94,7 @@ class Planner:
 
     def restore_session(self, index: int, session: SessionId) -> None:
         """Let an area's first open tell whether the restored state may be of an earlier journey."""
-        self.areas[index].stored_session = session
+        self.areas[index].stored_session, self._has_stored_sessions = session, True
 
     def get_last_session(self, index: int) -> SessionId:
         """Return the last session that this process has opened in an area, or the restored one."""
@@ -150,6 +151,8 @@ class Planner:
         trains = [area.train for area in self.areas.values()]
         if any(train.is_fenced for train in trains):
             for train in trains:
+                # The later process may begin another journey.
+                train.permission.invalidate_known_blocks()
                 if train.reply is None and not train.is_fenced:
                     train.fence_session()
 
@@ -218,6 +221,11 @@ class Planner:
     def _check_stored_session(self, area: AreaState, reply: TrainReply) -> None:
         """The journey is the same if the area's first session directly follows the stored one."""
         stored, opened, area.stored_session = area.stored_session, area.train.opened_session, None
+        last, area.opened_session = area.opened_session, opened
+        if last and opened and last[:2] == opened[:2] and opened.number > last.number + 1:
+            for state in self.areas.values():
+                if state is not area:
+                    state.train.permission.invalidate_known_blocks()
         if stored is None or opened is None:
             return
         if stored == opened._replace(number=opened.number - 1):
@@ -236,7 +244,11 @@ class Planner:
             for state in self.areas.values():
                 state.deregistration = state.deregistration and Deregistration.CONFIRMED
         known_links = area.held_blocks.keys()
+        was_stored = self._has_stored_sessions and not is_new and self.is_deregistering(index)
         area.record_reply(reply)
+        if was_stored and reply.outcome != Described() and not self.is_deregistering(index):
+            # The file names this session, and its deletion can fail.
+            area.train.reopen_own_session()
         if area.is_request_lost and self.is_moving:
             # The recovery's stop must not apply through a block whose release it has lost.
             links = known_links | {segment // 2 for each, segment in self.path if each == index}

@@ -139,6 +139,13 @@ class Device(ABC):
         self._guess_session(self._session)
         self._send_open()
 
+    def reopen_own_session(self) -> None:
+        """Abandon the inputs of an open session, and open the next unless another process has."""
+        if self.is_open:
+            # No delayed open can follow this process's own session.
+            self._session_margin = 0
+            self._send_open()
+
     def replace_keys(self, keys: DeviceKeys) -> None:
         """Open a session with `keys`. Those of the next generation revoke the current ones.
 

@@ -164,10 +164,7 @@ class Dispatcher(Device):
     def abandon_command(self) -> None:
         """Like `reopen_session`, but it takes no session back from another process."""
         self._is_deferred, self._pending_command, self._abandoned_command = False, None, None
-        if self.is_open:
-            # No delayed open can follow this process's own session.
-            self._session_margin = 0
-            self._send_open()
+        self.reopen_own_session()
 
     def poll_transmission(self, report_share: int = FULL_SHARE) -> Input | None:
         """Return the input that is due for its first transmission, if any."""

@@ -200,7 +200,9 @@ def load_current_topology(cluster: Cluster) -> Topology:
     """
     assert cluster.layout_file is not None
     contents = read_layout_file(cluster.layout_file)
-    if cluster.configuration_number == 0 or contents.endswith(cluster.layout_digest):
+    # An export can be newer than every known link. The replicas check its digest.
+    is_outdated = contents.endswith(tuple(cluster.earlier_layout_digests - {cluster.layout_digest}))
+    if not is_outdated:
         return load_topology(cluster.layout_file)
     file = cluster.layout_file.with_name("changes.bin")
     try:

@@ -1,5 +1,6 @@
 //! What a train has stored applies only to the journey in which it was stored.
 
+use std::fs;
 use std::time::Duration;
 
 use vumara_client::{NetworkRequest, NetworkTrainClient};
@@ -90,4 +91,38 @@ fn stored_deregistration_releases_blocks_unless_another_process_has_had_the_sess
         });
         assert_eq!(network.count_held_blocks(0), [0, expected_count]);
     }
+}
+
+#[test]
+fn deregistration_whose_deletion_is_lost_spares_the_next_journey() {
+    let mut network = RunningNetwork::start(&create_line(&[0, 1]), 1);
+    let mut train = Train::register(&network, 0, 1, 0..=2, u64::MAX);
+    train.client.wait_for_session(AreaId(1), TIMEOUT).unwrap();
+    network.kill_area(1);
+    train.client.send_request(&DEREGISTRATION, TIMEOUT).unwrap();
+    let find_file = || {
+        let files = fs::read_dir(&network.config.services[1].link_directory).ok()?;
+        let mut paths = files.map(|it| it.unwrap().path());
+        paths.find(|it| it.extension().is_some_and(|it| it == "deregistration"))
+    };
+    wait_until("the deregistration is stored", || find_file().is_some());
+    let file = find_file().unwrap();
+    let content = fs::read(&file).unwrap();
+    network.start_area(1);
+    train.set_position(&network, 1..2);
+    let path = train.route[1..].to_vec();
+    let request = NetworkRequest::Register { path };
+    wait_until("the next journey has begun", || {
+        train.client.send_request(&request, TIMEOUT).unwrap();
+        train.client.get_planner().has_listed_blocks(AreaId(1))
+    });
+    drop(train);
+    fs::write(file, content).unwrap();
+    let keys = network.read_train_keys(0);
+    let mut client = NetworkTrainClient::connect(&network.config, keys, TIMEOUT).unwrap();
+    wait_until("the deregistration has ended", || {
+        client.run_for(Duration::from_millis(100)).unwrap();
+        !client.get_planner().is_deregistering(AreaId(1))
+    });
+    assert_eq!(network.count_held_blocks(0), [0, 1]);
 }

@@ -19,6 +19,11 @@ impl Client {
         self.dispatchers[dispatcher.0 as usize].abandon_command(now, &mut self.outbox);
     }
 
+    /// Calls [`crate::session::Session::reopen_own_session`] for a `train` without an unanswered request.
+    pub(crate) fn reopen_train_session(&mut self, now: Micros, train: TrainHandle) {
+        (self.trains[train.0 as usize].session).reopen_own_session(now, &mut self.outbox);
+    }
+
     pub(crate) fn is_train_fenced(&self, train: TrainHandle) -> bool {
         self.trains[train.0 as usize].session.is_fenced()
     }

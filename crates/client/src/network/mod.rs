@@ -185,7 +185,9 @@ impl NetworkClient {
     /// Like [`Self::restore_stop`], for [`crate::LinkStore::load_session`] in every area. It lets the first
     /// open tell whether the restored blocks and deregistration may be of an earlier journey.
     pub fn restore_session(&mut self, train: NetworkTrainHandle, area: AreaId, session: SessionId) {
-        self.trains[train.0 as usize].last_sessions[area.index()].get_or_insert(session);
+        let train = &mut self.trains[train.0 as usize];
+        train.last_sessions[area.index()].get_or_insert(session);
+        train.has_stored_sessions = true;
     }
 
     /// Returns the last session that `train` has opened in `area`, or else the restored one. Pass it to
@@ -510,7 +512,7 @@ impl NetworkClient {
                             if answer.outcome == Outcome::SessionOpened {
                                 train.record_session(area, answer.session, &reply, &mut self.areas);
                             }
-                            train.planner.handle_reply(now, area, &reply)
+                            train.handle_reply(now, area, &reply, &mut self.areas)
                         }
                         _ => Vec::new(),
                     };

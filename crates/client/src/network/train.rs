@@ -1,6 +1,6 @@
 //! One train's sessions in all areas, and the connections that they need.
 
-use vumara_authority::{Request, TrainReply};
+use vumara_authority::{Outcome, Request, TrainReply};
 use vumara_crossing::Planner;
 use vumara_layout::{Area, AreaId};
 use vumara_protocol::{DeviceId, DeviceKeys};
@@ -37,6 +37,8 @@ pub(super) struct NetworkTrain {
     pub(super) last_sessions: Vec<Option<SessionId>>,
     /// By [`AreaId`]: whether this process has opened a session.
     has_opened: Vec<bool>,
+    /// The application stores the sessions, and so its deregistrations.
+    pub(super) has_stored_sessions: bool,
     /// The application has made a request.
     has_requested: bool,
 }
@@ -52,6 +54,7 @@ impl NetworkTrain {
             tickets: vec![None; areas.len()],
             last_sessions: vec![None; areas.len()],
             has_opened: vec![false; areas.len()],
+            has_stored_sessions: false,
             has_requested: false,
         }
     }
@@ -117,10 +120,18 @@ impl NetworkTrain {
         };
         let is_first_open = !std::mem::replace(&mut self.has_opened[area.index()], true);
         let stored = self.last_sessions[area.index()].replace(opened);
-        let Some(stored) = stored.filter(|_| is_first_open) else {
+        let Some(stored) = stored else {
             return;
         };
         let number = number.saturating_sub(1);
+        if !is_first_open {
+            if (SessionId { number, ..stored }) == (SessionId { number, ..opened })
+                && number > stored.number
+            {
+                self.invalidate_known_blocks(areas, |it| it != area);
+            }
+            return;
+        }
         if stored == (SessionId { number, ..opened }) {
             self.planner.confirm_deregistration(area);
         } else if !reply.authority.is_empty() {
@@ -128,11 +139,34 @@ impl NetworkTrain {
         }
     }
 
-    /// Ends the first opens if an area has fenced the train. They would fence the later process.
+    /// Passes `reply` to the planner. The next journey gets another session than a deregistration's file
+    /// names, since the deletion of that file can fail.
+    pub(super) fn handle_reply(
+        &mut self,
+        now: Micros,
+        area: AreaId,
+        reply: &TrainReply,
+        areas: &mut [AreaClient],
+    ) -> Vec<(AreaId, Request)> {
+        let was_stored = self.has_stored_sessions && self.planner.is_deregistering(area);
+        let requests = self.planner.handle_reply(now, area, reply);
+        if was_stored
+            && reply.outcome != Outcome::Described
+            && !self.planner.is_deregistering(area)
+            && let Some(handle) = self.find_handle(area)
+        {
+            areas[area.index()].client.reopen_train_session(now, handle);
+        }
+        requests
+    }
+
+    /// Ends the first opens if an area has fenced the train. They would fence the later process, which
+    /// may also begin another journey.
     pub(super) fn spread_fence(&self, now: Micros, areas: &mut [AreaClient]) {
         let is_fenced = (0..).map(AreaId).zip(&*areas).any(|(area, it)| {
             (self.find_handle(area)).is_some_and(|handle| it.client.is_train_fenced(handle))
         });
+        self.invalidate_known_blocks(areas, |_| is_fenced);
         for (area, AreaClient { client, .. }) in (0..).map(AreaId).zip(areas) {
             if let Some(handle) = self.find_handle(area).filter(|_| is_fenced) {
                 client.fence_first_open(now, handle);
