@@ -53,8 +53,8 @@ With that fix, 17 of 600 runs had a wait of over 150 s. The 40 hardest railways 
 - Shortening a claim while its own part is obstructed would make a parked train count as passing, so the part is then claimed whole.
 - Shortening the claims of a stretch in one area too starved 18 of 360 runs without chains.
 
-Seeds 0 to 2,399 have a longest wait of 86 s, and 27 have one over 60 s: a cycle through a ticket in one area still lasts until its claim expires. So that is a measurement, and no bound.
-With outages and restarts the test now checks each wait, without the time in which an area is dead: at most 126 s in 240 runs. With that time, one area alone has 196 s.
+Seeds 0 to 2,399 have a longest wait of 86 s, and 27 have one over 60 s: a cycle through a ticket in one area still lasts until its claim expires. Of 960 seeds that played no part in the choice, one has 120 s, and the others at most 72 s. So that is a measurement, and no bound.
+With outages and restarts the test now checks each wait, without the time in which an area is dead: at most 126 s in 480 runs. With that time, one area alone has 196 s.
 
 ## Both planners
 

@@ -14,6 +14,20 @@ The trace hash of seeds 0 to 39 did not change.
 
 A network's history is not checked, no seed has an upgrade and a recovery or a network, and all releases have one state format.
 
+## The checks of one cluster, in a network
+
+That gap was closed later. Each area's streams are checked as one history across its epochs, and every call has the deadline. The last tenth of the seeds upgrades an area before, during or after its recovery.
+Tests in `areas/record.rs` show that both checks can fail.
+
+| Finding | Result |
+|---|---|
+| 7 of 109 seeds missed the deadline. The 3 misses that were traced fit a device that had met replicas of an earlier epoch. | [Fixed](bugs/bug-earlier-epoch-delays-reconnection.md) |
+| 2 of 36 had a `Due` that the checker could not justify. | Both checkers lacked the new case of rule 29. |
+| An adoption and the new session together took 1,052 ms. | Each now has 1 s, which is the 2 s that the harness allows after a recovery. |
+
+Then 1 of 268 seeds failed, of which 48 had an upgrade: in 4,910,000,016 a new session takes 1.1 s beside 2 twins, while the ordering stalls for 400 ms.
+A train's open and its first request count as separate waits here, and the checks of repetitions do not run.
+
 ## Findings
 
 | Finding | Found by | Result |
