@@ -101,6 +101,11 @@ fn stage_program(
         .to_owned()
 }
 
+fn parse_public_key(text: &str) -> &str {
+    let mut words = text.split_whitespace();
+    (words.find_map(|word| word.strip_prefix("public_key="))).unwrap()
+}
+
 /// Writes `next.change`, and returns its difference.
 fn prepare_change(cluster: &LocalCluster, options: &str) -> String {
     _ = fs::remove_file(cluster.directory.0.join("next.change"));
@@ -272,7 +277,7 @@ fn replicas_that_were_down_lack_the_program_or_have_an_empty_or_old_disk_follow_
         "keys renew-replica --cluster . --replica 0 --output renewed.key",
         0,
     );
-    let (_, public_key) = text.trim().split_once("public_key=").unwrap();
+    let public_key = parse_public_key(&text);
     apply_change(&cluster, &format!("--replica 0 --public-key {public_key}"));
     cluster.wait_for_exit(0);
     fs::rename(

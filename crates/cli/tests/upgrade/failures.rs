@@ -50,7 +50,7 @@ fn the_service_continues_through_a_key_replacement_while_2_others_are_down() {
     let mut cluster = start_cluster();
     let line = "keys renew-replica --cluster . --replica 3 --output renewed.key";
     let text = expect_status(&cluster, line, 0);
-    let (_, public_key) = text.trim().split_once("public_key=").unwrap();
+    let public_key = parse_public_key(&text);
     prepare_change(&cluster, &format!("--replica 3 --public-key {public_key}"));
     (5..7).for_each(|index| cluster.kill_replica(index));
     let line = "change --cluster . confirm next.change --dispatcher";
