@@ -7,5 +7,5 @@
 - **Test:** `test_single_attempt_connects_after_a_partition`.
 - **Cost:** Such an area is reached up to 5 s later after an outage. Above about 140 unreachable areas, that limit is still too low.
 
-**Open in Rust.** The same script later failed 3 times for the Rust train, whose process then had 1,024 open descriptors, and held with a limit of 4,096. It had held before, and which change ended that is not traced.
-The client keeps up to 6 attempts per unreachable replica. Not tried: in `start_attempt`, use only the lowest rank and `MAX_ATTEMPT_RANK` for a group whose trains need the area for no more than their first open.
+**In Rust.** The script later failed for the Rust train, because the fix for thin links keeps one more attempt per replica. Above 12 areas, each replica now gets fewer attempts, down to 2, so that
+all need about 512 descriptors. `attempts_to_40_unreachable_areas_leave_descriptors_to_the_application` failed without that. The cost is a slower handshake on slow links in such networks, and above 70 areas the limit is still too low.

@@ -15,8 +15,8 @@ use vumara_authority::{
 };
 use vumara_change::{Amendment, Link, ReplicaAddresses, SignedLink};
 use vumara_client::{
-    Client, ConnectionError, DeviceHandle, Endpoint, Event, GroupId, LinkStore, NetworkClient,
-    NetworkRequest, SessionStatus, TrainHandle,
+    Action, Client, ConnectionError, DeviceHandle, Endpoint, Event, GroupId, LinkStore,
+    NetworkClient, NetworkRequest, SessionStatus, TrainHandle,
 };
 use vumara_config::{ClusterConfig, ReplicaEntry};
 use vumara_layout::{Area, AreaId, Layout, Network};
@@ -844,4 +844,33 @@ fn a_client_that_has_met_replicas_of_an_earlier_epoch_reaches_their_successors_w
         mock.run_for(500 * MS);
         assert_eq!(mock.client.get_replica_statuses()[0].connected_count, 1);
     }
+}
+
+/// No replica of any area accepts or refuses a connection, as in a partition.
+#[test]
+fn attempts_to_40_unreachable_areas_leave_descriptors_to_the_application() {
+    let create_area = |index| Area {
+        name: format!("area-{index}"),
+        cluster_id: [index; 16],
+        layout: Arc::new(Layout::straight_line(2)),
+    };
+    let create_client = |index| {
+        let mock = MockCluster::without_group(ROSTER, ClusterId([index; 16]));
+        (mock.client, std::array::from_fn(get_address))
+    };
+    let network = Network::new((0..40).map(create_area).collect()).unwrap();
+    let mut client = NetworkClient::new(network, (0..40).map(create_client).collect());
+    let group = client.add_group();
+    let keys = (0..40).map(|area| (AreaId(area), derive_keys(ROSTER.sensor_count, 0)));
+    client.add_train(0, group, keys.collect()).unwrap();
+    let (mut socket_count, mut max_count) = (0, 0);
+    for now in (0..20_000_000).step_by(10_000) {
+        client.handle_timeout(now);
+        while let Some(action) = client.poll_action() {
+            socket_count += i32::from(matches!(action, Action::Connect(_)));
+            socket_count -= i32::from(matches!(action, Action::Close(_)));
+            max_count = socket_count.max(max_count);
+        }
+    }
+    assert!((280..=600).contains(&max_count), "max_count={max_count}");
 }

@@ -208,6 +208,11 @@ impl Client {
         &self.outbox.heights
     }
 
+    /// See [`Connections::share_descriptors`].
+    pub(crate) fn share_descriptors(&mut self, area_count: usize) {
+        self.outbox.connections.share_descriptors(area_count);
+    }
+
     /// Adds a set of connections to `replicas`, which is normally [`ReplicaMask::ALL`].
     pub fn add_group(&mut self, replicas: ReplicaMask) -> GroupId {
         self.group_members.push(Vec::new());

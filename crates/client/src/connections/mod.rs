@@ -44,6 +44,8 @@ const MAX_ATTEMPT_RANK: u32 = 4;
 const ACCEPTED_RANK: u32 = MAX_ATTEMPT_RANK + 1;
 /// That of one attempt which would have [`MAX_ATTEMPT_RANK`]. Both last [`MAX_HANDSHAKE_US`].
 const LONG_RANK: u32 = ACCEPTED_RANK + 1;
+/// The attempts of one group to all areas of a network, if each replica gets more than 2.
+const MAX_NETWORK_ATTEMPT_COUNT: usize = 512;
 /// The longest frame that a replica can send.
 const MAX_GROUP_FRAME_BYTES: usize = 2 + u16::MAX as usize;
 /// The longest frame that a connection without devices can receive: a part of a statement.
@@ -138,6 +140,8 @@ pub(crate) struct Connections {
     pub(crate) stored_epoch: Arc<AtomicU32>,
     next_epoch_check: Option<(Micros, ReplicaId)>,
     transfers: Transfers,
+    /// How many of the highest ranks up to [`MAX_ATTEMPT_RANK`] are unused.
+    unused_rank_count: u32,
     /// The channels whose connection has ended or whose votes have expired,
     /// until the client has discarded their votes.
     pub(crate) lost_connections: Vec<ChannelId>,
@@ -520,10 +524,19 @@ impl Connections {
         self.dialers[replica.index()].schedule_group(group, entry, due_us);
     }
 
+    /// Leaves descriptors to the clients of the other areas, which may all be unreachable at once.
+    pub(crate) fn share_descriptors(&mut self, area_count: usize) {
+        let attempt_count = MAX_NETWORK_ATTEMPT_COUNT / (area_count * REPLICA_COUNT);
+        // Rank 0 and the long attempt always remain.
+        let max_rank = attempt_count.saturating_sub(2) as u32;
+        self.unused_rank_count = MAX_ATTEMPT_RANK.saturating_sub(max_rank);
+    }
+
     fn start_attempt(&mut self, now: Micros, id: ChannelId) {
+        let max_rank = MAX_ATTEMPT_RANK - self.unused_rank_count;
         let channel = self.get_channel(id);
-        let mut rank = channel.dial_count.trailing_zeros().min(MAX_ATTEMPT_RANK);
-        if rank == MAX_ATTEMPT_RANK && channel.attempts.iter().all(|it| it.rank != LONG_RANK) {
+        let mut rank = channel.dial_count.trailing_zeros().min(max_rank);
+        if rank == max_rank && channel.attempts.iter().all(|it| it.rank != LONG_RANK) {
             rank = LONG_RANK;
         }
         channel.dial_count = channel.dial_count.wrapping_add(1);

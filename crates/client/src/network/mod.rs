@@ -94,11 +94,15 @@ impl NetworkClient {
             cluster_ids.eq(network.areas().iter().map(|area| area.cluster_id)),
             "the cluster_id of each client must be that of its area"
         );
-        let create_area = |(client, addresses)| AreaClient {
-            client,
-            addresses,
-            groups: Vec::new(),
-            trains: BTreeMap::new(),
+        let area_count = clients.len();
+        let create_area = |(mut client, addresses): (Client, _)| {
+            client.share_descriptors(area_count);
+            AreaClient {
+                client,
+                addresses,
+                groups: Vec::new(),
+                trains: BTreeMap::new(),
+            }
         };
         Self {
             network,
