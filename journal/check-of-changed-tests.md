@@ -278,3 +278,59 @@ Two model testers read these changes. They did not read the re-pinned expected f
 | Two areas that add the same track; the scan of restrictions | They count unstopped copies, and accept a missed restriction that replicas then refuse. | They follow the new designs. |
 | `python/tests/test_adoption.py` | One area need no longer disconnect, since all areas' epochs are now checked. | Narrower |
 | The history checker's confirmation window | Both bounds are 6 s earlier. | Looser below, stricter above |
+
+## With the fixes of stuck trains, deadlines and tools
+
+A model tester read the changes from 14b13a7b to 6f6f7167, and ran none. Tests that only gain assertions, or follow a signature, are omitted.
+
+| Test | Change | As strict? |
+|---|---|---|
+| Both history checkers: `Due` behind a holder | Rust also accepts it if the ticket lacked the block, was unanswered or may have been widened; Python needs only a ticket for the first refused block | **Looser**, since rule 25 changed. Looser than the rule: for a block that the ticket lacks, neither checks that the request was a `Claim` or `Wait`. |
+| Both history checkers: recall without a yield order | Accepted if a switch of the block may lie wrong | **Looser**, by rule 32. Each has a seeded violation. |
+| Simulator oracle of repetitions; `device_model.py` | A new connection to a correct replica, or a new session, justifies one repetition, or two if the first is sent at that instant | **Looser**, by design. Stricter on its lifetime. |
+| `test_earlier_request_precedes_a_faster_poller` | Train 1's repetitions are patched out | **Weaker**: it no longer runs the unchanged client. The assertions are equal. In no author's list. |
+| `test_train_waits_before_a_dead_area_and_leaves_another_one` | One more `wait_for_answers` before the next request | **Slightly weaker**: that request no longer overlaps unanswered ones. In no author's list. |
+| `test_orders_reach_an_area_after_its_recovery` | The idle console's lift was `UNKNOWN`, and is now `AWAITING_CONFIRMATION` or `REFUSED` | **Slightly weaker**: two results instead of one. The old one was the bug. |
+| `permission_model.py` | Permits a reversed block under the rear, and an unproven one within its lifetime | Follows the new specification, and still compares exactly |
+| Harness `run_scenario`, `run_machines` | Run with `--keep`; 2 tests check the clean-up | **Weaker** on clean-up: no longer after each fault scenario |
+| `seeds.rs`: 4 expected failures | Now 3, over 9 seeds and 40 variants | **Weaker** as a marker: one miss satisfies each, so a fixed seed goes unnoticed |
+| `lifts_without_a_serial_keep_the_deadline_*` (expected failure) | Unchanged in the end; a new test needs 1 s from a near console | Stricter. The new test has seeds 0 to 7, while an intermediate commit expected a miss among 0 to 11. |
+| `upgrade_keeps_the_deadline_if_a_snapshot_takes_300_ms` | Must pass; 500 ms is the expected failure. The model no longer waits for the converted snapshot. | Stricter. The model matches the server, but also omits the conversion's syncs beyond one write. |
+| `new_sessions_after_a_partition_*`, `cluster_that_starts_on_links_of_12_mbit_*`, `train_reverses_out_of_a_dead_area`, `predicate_shows_an_overrun_*` | No longer expected failures | Stricter |
+| `check_overrun_into_added_block` | The train starts one block earlier | Yes |
+| `resumed_replica_abstains_from_few_ticks_*` | 32 runs instead of 8; keeps 300 ms, adds 825 ms from the start | Stricter |
+| Simulator `load.rs`, `attacks.rs`, `notifications.rs` | 40 seeds for 8, 16 for 1, one more long overload; the alarm at one instant; no reset of the request period | Stricter |
+| Simulator `catch_up`, rejoin and network checks | Only a diverged replica gets over 3 s; a rejoin within 2 s; histories and waits in networks | Stricter |
+| `checkpoints_continue_while_batch_time_stands_still`, and the test of input counts | Stopped time gives earlier checkpoints; the old values are kept for slow time | Yes |
+| Crossing `traffic.rs` | 3 own blocks; 150 s for 240 s; every wait without dead areas; 11 seeds for an expected failure | Stricter |
+| `test_crossing.py` | Expects `Wait` for queued tickets and other marks; the fence tests (also Rust's) need no request | Yes: exact values of the new policy |
+| Conformance model and 3 switch vectors | Expect the recall of a misaligned block; widened tickets | Yes |
+| `unclamped_switch_in_a_held_block_is_commanded` (expected failure) | Replaced by the vector `misaligned_block_is_recalled_and_then_commanded` | Yes |
+| `unanswered_repetition_is_not_sent_again_in_a_new_session` | Now expects one repetition, with the old deadline | Yes, for the opposite behaviour |
+| `test_notifications_of_successive_liars_do_not_add_up[True]` | Expects one repetition after the reconnection | Yes: the forged height must still not count |
+| `old_and_added_trains_are_notified_after_a_change` | Also expects the change's notification | Stricter |
+| `reports_that_a_short_stall_dropped_*` | 320 ms, 7 replicas, no later copy or reconnection | Stricter |
+| Client mock (`tests/support`), `test_connection.py` helper | An ignored Hello keeps the connection; longer run for long handshakes | Yes |
+| `rotation_continues_only_the_session_*`, `test_flow.py` share | More cases; random credits and both extremes | Stricter |
+| `test_changed_topology.py` | A wrong difference raises | Stricter |
+| `test_changes.py`, `test_releases.py` | Fresh reports and one request, instead of retries | Stricter |
+| `client_with_older_files_follows_each_chain_*` | Its count skips `.session` files | Yes |
+| `two_areas_can_use_only_one_copy_if_a_console_dies_*` | Must pass, with 0 usable copies | Stricter |
+| `a_new_machine_with_the_clusters_program_installed_*` | The pinned program starts exactly twice, not once | Yes |
+| `upgrade_import.rs` helper | Saves the converted snapshot itself | Yes for the record. The replica's own save is no longer part of these tests. |
+| `switch_control.rs` refusals | Expects "the block has no switches" | Yes |
+| `dispatch.rs` saved certificates | Verified as UTF-16 | Yes: other tests keep UTF-8 |
+| `json_escapes_invisible_characters` | The test adds the escaping writer | Yes, with `terminal_text.rs` for the real streams |
+| `details_and_borders_change_in_place_*` | The removal of switches keeps the border | Yes |
+| CLI tests' confirmation window | The default 60 s instead of 1 h | Stricter |
+| `test_real_operations.py`, `test_previous_release.py`, harness `assert_service` | No deadline instead of 1 h, or 1 s with `VUMARA_TEST_DEADLINES=1`; the exit code must match; renamed | Yes. CI asserts no deadline, as before. |
+| `root_leaves_files_*`, 5 tests of third-party layouts | Ignored, and fail without their precondition; CI runs them or lists the skip | Yes in CI. A plain `cargo nextest run` now omits them. |
+| `test_cases.py` | A failed set-up fails instead of skipping; 2 non-strict cases for 5 | Stricter |
+| `consecutive_pauses_misdate_grant`, `longer_lifetime_prolongs_crossing`, `old_disk_votes_twice` | Repeat a set-up that lost its race, instead of a skip | Stricter |
+| Load generator with `expects_takeovers` | Excuses a derailment only for the run's last second | Stricter |
+| Adversary's forged upgrade | Skips the statement of the running program | Yes |
+| `alerts_test.yml` | New train series, and 3 more clusters | Yes |
+| Dashboard: 4 text patterns; the flag test | Other order; all 4 flags at every scale | Yes; stricter |
+| Seeded defects `repetition-renews`, `two-notifications` | Rebased | Yes |
+| Both history checkers: removed clamps, the order of serials, opens before a key rotation | Excuse less, with seeded violations | Stricter |
+| `upgrade.rs` key replacement | A helper parses the printed key | Yes |

@@ -4,6 +4,6 @@
 - **Cause:** The log's limit stops ordering only while a checkpoint is pending. With one replica down, liars kept ticks at 4 sets, so batch time stood still and the next checkpoint was 4,096 ticks away.
   The unanswered inputs enlarged the correct sets, and so the padding that is accepted.
 - **Fix:** While batch time stands still, a checkpoint follows every 256 ticks.
-- **Test:** `checkpoints_continue_while_batch_time_stands_still`, whose expectation changed from 4,096 ticks.
+- **Test:** `checkpoints_continue_while_batch_time_stands_still`, whose expectation changed from 4,096 ticks. The tester's script now holds, with logs of 60 to 80 MiB.
 - **Open:** With `checkpoint_interval_ms = 60000`, large commands and a slow disk, the same tester reached 875 MiB without a crash. All replicas must choose the same checkpoints, from batches alone,
   and those do not show the bytes of the sets. A batch that states them would fix it.
