@@ -12,14 +12,20 @@ from test_seals import MockCluster, MockSocket
 from vumara import EncodingError, Sensor, SensorState
 from vumara.borsh import decode_value
 from vumara.movement import (
+    RECALL_HOLDER,
+    Accepted,
     AlreadyRegistered,
     Described,
     Detection,
+    Due,
+    Held,
     Move,
+    Obstructed,
     Refused,
     Register,
     Request,
     TrainRemoved,
+    Unmarked,
 )
 from vumara.notifications import MAX_REPETITION_BURST, REPETITION_INTERVAL_MS
 from vumara.wire import (
@@ -116,6 +122,31 @@ def test_repetition_is_a_new_input_whose_reply_applies_at_once(train):
     notify_device(train, 13)
     certify_input(train, encode_reply(), height=14)
     assert get_permitted_segments(train) == PATH
+
+
+@pytest.mark.parametrize(
+    ("end", "expected_times_s"),
+    [
+        (Obstructed(4, Held(1)), [4, 8, 12, 16]),
+        (Due(4, Held(1)), [4, 8, 12, 16]),
+        (Obstructed(3, Held(RECALL_HOLDER)), []),
+        (Unmarked(), []),
+    ],
+)
+def test_waiting_train_renews_its_ticket_every_4_s_until_its_request_lapses(
+    mock, train, end, expected_times_s
+):
+    reply, times_s = encode_reply(Accepted(end)), []
+    train.send_move([*PATH, 8])
+    certify_input(train, reply, height=20)
+    for time_s in range(1, 31):
+        mock.clock.now_ms += 1_000
+        if sent := train.poll_transmission():
+            assert decode_value(Request, sent.payload) == train.request
+            certify_input(train, reply, height=20 + time_s)
+            times_s.append(time_s)
+        assert get_permitted_segments(train) == (PATH if time_s < 20 else [])
+    assert times_s == expected_times_s
 
 
 def send_occupation(mock, replicas, height, segment):

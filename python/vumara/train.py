@@ -8,13 +8,22 @@ from .config import REPLICA_COUNT, Cluster, DeviceKeys
 from .device import Device, DeviceContext, PendingInput
 from .errors import ConfigError, EncodingError
 from .layout import Topology, compute_distance_m
-from .movement import Accepted, HeldBlock, Move, Register, Request, TrainReply
+from .movement import Accepted, HeldBlock, Move, PathEnd, Register, Request, TrainReply, Unmarked
 from .notifications import OccupationVotes
 from .permission import Lease, Permission
 from .wire import Answer, InputKind
 
 ACCEPTS_UNCONFIRMED = 1
 """The `value` of a request whose reply may mark blocks as unconfirmed."""
+TICKET_RENEWAL_INTERVAL_MS = 4_000
+"""A waiting train repeats its request this long after the last. A ticket lasts at least 6 s."""
+
+
+def _is_waiting_in_queue(reply: TrainReply | None) -> bool:
+    """Return whether a request with `reply` can have a position in the queue (rule 25)."""
+    if reply is None or not isinstance(reply.outcome, Accepted):
+        return False
+    return not isinstance(reply.outcome.end, PathEnd | Unmarked) and reply.recalled_block is None
 
 
 class BaseTrain(Device):
@@ -43,6 +52,8 @@ class BaseTrain(Device):
         # The replicas whose connection or session is newer than the last request. Their
         # notifications of it may be lost, and they may send no later ones.
         self._reconnected: set[int] = set()
+        # When a train that waits in the queue repeats its last request.
+        self._queue_renewal_ms = 0
 
     @property
     def is_waiting(self) -> bool:
@@ -94,7 +105,7 @@ class BaseTrain(Device):
         self._submit_input(payload)
 
     def _repeat_if_notified(self) -> None:
-        """Repeat a request whose answer is outdated, while its lease lasts.
+        """Repeat a request whose answer is outdated or whose ticket ages, while its lease lasts.
 
         A refused one is repeated only to show a stop to a train that keeps a permission. It is
         refused again, unlike a `Move` in place of a `Register`, which would release blocks.
@@ -102,9 +113,10 @@ class BaseTrain(Device):
         request, height = self.request, self._answer_height
         if height is None or self.pending or not self.is_open:
             return
-        if not self._notified.is_reached(height, self._reconnected):
-            return
         now_ms = self._clock()
+        is_renewal_due = now_ms >= self._queue_renewal_ms and _is_waiting_in_queue(self.reply)
+        if not is_renewal_due and not self._notified.is_reached(height, self._reconnected):
+            return
         if not request or not request.path or not self._lease.is_valid(now_ms):
             return
         if self._repetition_limit.claim_repetition(now_ms):
@@ -140,6 +152,7 @@ class BaseTrain(Device):
         # The reply to this request covers all that correct replicas have stated so far.
         self._occupations, self._is_request_sent = OccupationVotes(), True
         self._reconnected.clear()
+        self._queue_renewal_ms = now_ms + TICKET_RENEWAL_INTERVAL_MS
         return ACCEPTS_UNCONFIRMED, self._heights.find_oldest_height(now_ms)
 
     def _is_answer_useful(self, superseded: PendingInput, now_ms: int) -> bool:

@@ -1,6 +1,8 @@
 //! One train or dispatcher.
 
-use vumara_authority::{Command, CommandReply, Encoding, Request, SegmentId, TrainReply};
+use vumara_authority::{
+    AuthorityEnd, Command, CommandReply, Encoding, Request, SegmentId, TrainReply,
+};
 use vumara_protocol::frame::AnswerFrame;
 use vumara_protocol::{
     Answer, DeviceKeys, InputKind, Outcome, REQUEST_TRAILER_FLAG, ReplicaId, ReplicaMask,
@@ -11,7 +13,7 @@ use crate::permission::Permission;
 use crate::rate_limit::RateLimit;
 use crate::session::{Intent, Outbox, SessionStatus};
 use crate::signed_session::{Certification, SettledAnswer, SignedSession};
-use crate::timing::REPETITION_INTERVAL_US;
+use crate::timing::{REPETITION_INTERVAL_US, TICKET_RENEWAL_INTERVAL_US};
 use crate::voter::{OccupationVote, SignatureChecker};
 use crate::{ConnectionError, DeviceHandle, Event, GroupId, Micros, Ticket};
 
@@ -45,6 +47,17 @@ pub(crate) struct SignedDevice {
     /// The replicas whose connection or session is newer than the last request. Their notifications
     /// of it may be lost, and they may send no later ones.
     reconnected: ReplicaMask,
+    /// When a train that waits in the queue repeats its last request.
+    queue_renewal_us: Micros,
+    /// The time of the train's entry in `delayed_repetitions` that tests `queue_renewal_us`.
+    queue_check_us: Micros,
+}
+
+/// Returns whether a request with `reply` can have a position in the queue (rule 25).
+fn is_waiting_in_queue(reply: &TrainReply) -> bool {
+    use AuthorityEnd::{PathEnd, Unmarked};
+    matches!(reply.outcome, vumara_authority::Outcome::Accepted(end) if !matches!(end, PathEnd | Unmarked))
+        && reply.find_recalled_block().is_none()
 }
 
 impl SignedDevice {
@@ -68,6 +81,8 @@ impl SignedDevice {
             is_repetition_current: false,
             repetition_limit: RateLimit::default(),
             reconnected: ReplicaMask::default(),
+            queue_renewal_us: 0,
+            queue_check_us: 0,
         }
     }
 
@@ -119,18 +134,25 @@ impl SignedDevice {
         self.send_payload(now, payload, outbox)
     }
 
-    /// Repeats the newest request as a new input, if a notification has outdated the last answer,
-    /// and it was accepted or the train still has a permission.
+    /// Repeats the newest request as a new input, if a notification has outdated the last answer or
+    /// its position in the queue would expire, and it was accepted or the train still has a permission.
     pub(crate) fn repeat_notified_request(&mut self, now: Micros, outbox: &mut Outbox) {
         let (Some(payload), DeviceHandle::Train(train)) =
             (&self.repeatable_payload, self.session.handle)
         else {
             return;
         };
-        if outbox.connections.omits_notifications
-            || !self.session.is_repetition_due(self.reconnected)
-            || now >= self.permission.get_request_deadline()
-        {
+        let is_waiting = self.session.outstanding.is_empty()
+            && self.session.has_free_sequence()
+            && (self.permission.reply.as_ref()).is_some_and(is_waiting_in_queue);
+        if is_waiting && (self.queue_check_us..self.queue_renewal_us).contains(&now) {
+            self.queue_check_us = self.queue_renewal_us;
+            (outbox.delayed_repetitions).insert((self.queue_check_us, train));
+        }
+        let is_due = (is_waiting && now >= self.queue_renewal_us)
+            || (!outbox.connections.omits_notifications
+                && self.session.is_repetition_due(self.reconnected));
+        if !is_due || now >= self.permission.get_request_deadline() {
             return;
         }
         if !(self.repetition_limit).try_spend(now, REPETITION_INTERVAL_US, REPETITION_BURST_US) {
@@ -142,6 +164,7 @@ impl SignedDevice {
         // A network client's planner adopts no superseded reply.
         self.is_repetition_current = !self.is_in_network;
         self.permission.record_repetition();
+        self.queue_renewal_us = now + TICKET_RENEWAL_INTERVAL_US;
         let intent = Intent {
             kind: InputKind::Request,
             value: REQUEST_TRAILER_FLAG,
@@ -331,6 +354,7 @@ impl SignedDevice {
                 false => self.permission.record_request(now, lifetime_us),
             }
             self.reconnected = ReplicaMask::default();
+            self.queue_renewal_us = now + TICKET_RENEWAL_INTERVAL_US;
             self.session.send_intent(now, intent, outbox);
         }
     }

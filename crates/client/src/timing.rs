@@ -85,6 +85,8 @@ pub(crate) const DEFAULT_ANSWER_INTERVAL_MS: u8 = 4;
 
 /// A train repeats its request at most once per this time, after a burst of 4.
 pub(crate) const REPETITION_INTERVAL_US: Micros = 100_000;
+/// A waiting train repeats its request this long after the last one. Its ticket ends 6 s after that at the earliest.
+pub(crate) const TICKET_RENEWAL_INTERVAL_US: Micros = 4_000_000;
 /// A connection's notifications count up to one per this time and device, after a burst of 1 s.
 pub(crate) const NOTIFICATION_INTERVAL_US: Micros = 20_000;
 

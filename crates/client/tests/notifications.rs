@@ -6,7 +6,8 @@ use std::io::ErrorKind;
 
 use support::*;
 use vumara_authority::{
-    Encoding, Outcome, Request, RequestRefusal, SegmentId, SensorState, TrainReply,
+    AuthorityEnd, BlockId, Encoding, Obstacle, Outcome, Request, RequestRefusal, SegmentId,
+    SensorState, TrainId, TrainReply,
 };
 use vumara_client::{
     ConnectionError, DeviceHandle, Endpoint, Event, GroupId, SensorHandle, TrainHandle,
@@ -133,6 +134,41 @@ fn occupations_beyond_the_limit_of_8_cause_a_repetition() {
     assert_eq!(take_inputs(&mut mock), []);
     send_occupation(&mut mock, &CORRECT, 16, 21);
     assert_eq!(take_inputs(&mut mock).len(), 1);
+}
+
+#[test]
+fn waiting_train_renews_its_ticket_every_4_s_until_its_request_lapses() {
+    let (block, renewals_s) = (BlockId(1), &[4, 8, 12, 16][..]);
+    let obstruct = |holder| AuthorityEnd::Obstructed {
+        block,
+        obstacle: Obstacle::Held { holder },
+    };
+    let obstacle = Obstacle::Occupied;
+    for (end, expected_times_s) in [
+        (obstruct(TrainId(1)), renewals_s),
+        (AuthorityEnd::Due { block, obstacle }, renewals_s),
+        (obstruct(TrainId::RECALL), &[]),
+        (AuthorityEnd::Unmarked, &[]),
+    ] {
+        let (request, outcome) = (create_move(&[0, 2]), Outcome::Accepted(end));
+        let reply = TrainReply {
+            outcome,
+            ..create_grant(&[0])
+        };
+        let (mut mock, train) = start_train_with(&request, &reply);
+        take_inputs(&mut mock);
+        let mut times_s = Vec::new();
+        for time_s in 1..=30 {
+            mock.run_for(1_000 * MS);
+            for input in take_inputs(&mut mock) {
+                assert_eq!(input.payload(), request.encode());
+                answer_request(&mut mock, &input, &reply, 20 + time_s);
+                times_s.push(time_s);
+            }
+            assert_eq!(count_permitted(&mock, train), usize::from(time_s < 20));
+        }
+        assert_eq!(times_s, expected_times_s, "end={end:?}");
+    }
 }
 
 #[test]

@@ -87,20 +87,6 @@ fn claim_behind_a_parked_train_ends_within_20_s() {
 }
 
 #[test]
-#[should_panic(expected = "the ticket is new")]
-fn train_that_asks_every_10_s_keeps_its_ticket() {
-    let (mut fixture, renew_claim) = start_claim();
-    let ticket_count = fixture.export_snapshot().ticket_count;
-    fixture.run_seconds(10);
-    renew_claim(&mut fixture);
-    assert_eq!(
-        fixture.export_snapshot().ticket_count,
-        ticket_count,
-        "the ticket is new"
-    );
-}
-
-#[test]
 #[should_panic(expected = "the added block is fenced")]
 fn block_that_is_added_an_hour_after_a_recovery_has_no_fence() {
     let mut fixture = SUBJECT.start(Layout::straight_line(4));
