@@ -5,7 +5,8 @@ use std::str::FromStr;
 use anyhow::{Context, Result, ensure};
 use clap::builder::NonEmptyStringValueParser;
 use vumara_layout::{
-    BlockId, Layout, Origin, Point, Route, Succession, list_successors, normalize_name,
+    BlockId, Layout, Origin, Point, Route, Succession, list_removed_blocks, list_successors,
+    normalize_name,
 };
 
 /// The union of all selectors.
@@ -135,6 +136,22 @@ impl Selection {
             .zip(self.match_selectors(current)))
         .filter_map(|(previous, current)| previous.ok().zip(current.err()))
         .collect()
+    }
+
+    /// Returns the names of the selected routes that have track in no live block of `layout`.
+    pub fn list_interrupted_routes(&self, layout: &Layout) -> Vec<&str> {
+        let successions = self.scope.as_ref().map_or(&[][..], |it| &it.successions);
+        let is_interrupted = |route: &&Route| {
+            let segments = (route.segments.iter()).filter(|&&it| layout.contains_segment(it));
+            let blocks = Vec::from_iter(segments.map(|&it| layout.segment_block(it)));
+            !list_removed_blocks(&blocks, successions, |it| layout.is_retired(it)).is_empty()
+        };
+        let is_selected = |name: &&String| {
+            self.find_route(layout, name)
+                .filter(is_interrupted)
+                .is_some()
+        };
+        Vec::from_iter(self.route.iter().filter(is_selected).map(String::as_str))
     }
 
     fn find_route<'a>(&'a self, layout: &'a Layout, name: &str) -> Option<&'a Route> {

@@ -203,3 +203,65 @@ fn rectangle_names_the_origin_that_replaces_a_damaged_one() {
     let text = String::from_utf8(run_vumara(directory.path(), line.split(' ')).stdout).unwrap();
     assert!(text.contains("refers to the origin of area-1"), "{text}");
 }
+
+#[test]
+fn order_for_a_route_is_incomplete_if_a_change_has_removed_its_track() {
+    let network = RunningNetwork::start(&create_line(&[0, 0, 1, 1, 1]), 1);
+    let directory = network.directory.path();
+    let routes = [("Long", 0..=5), ("Intact", 0..=3)].map(|(name, range)| {
+        let (name, segments) = (name.into(), network.build_path(range));
+        NetworkRoute { name, segments }
+    });
+    vumara_config::write_crossing_routes(directory, &routes).unwrap();
+    run_command(
+        &network,
+        "change export-layout --cluster area-1 --output next.json",
+    );
+    let path = directory.join("next.json");
+    let mut layout: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    layout["blocks"].as_array_mut().unwrap().remove(1);
+    fs::write(path, layout.to_string()).unwrap();
+    fs::write(directory.join("successors.toml"), "removed.B3 = []").unwrap();
+    run_command(
+        &network,
+        "dispatch --cluster=. --timeout-s 60 close B3 --id 7",
+    );
+    (network.has_retired_block).store(true, std::sync::atomic::Ordering::SeqCst);
+    let options = "--cluster area-1 --layout next.json --successors successors.toml --output c";
+    run_command(&network, &format!("change prepare {options}"));
+    for index in 0..2 {
+        let options = format!("--dispatcher {index} --ending-restrictions 7 --timeout-s 60");
+        run_command(
+            &network,
+            &format!("change confirm c --cluster area-1 {options}"),
+        );
+    }
+    let east = Console(&network, 1, 0);
+    for order in [
+        "stop --route Long",
+        "limit-speed --speed-kmh 20 --route Long",
+    ] {
+        let text = east.run_text(order, 3);
+        assert!(
+            text.contains("INCOMPLETE: a change of area-1 has removed"),
+            "{text}"
+        );
+    }
+    east.run_text("stop --route Intact", 0);
+}
+
+#[test]
+fn revocation_is_incomplete_if_the_network_file_lacks_a_neighbour() {
+    let network = RunningNetwork::start(&create_line(&[0, 1]), 1);
+    let file = network.directory.path().join("network.toml");
+    let mut listing: toml::Table = fs::read_to_string(&file).unwrap().parse().unwrap();
+    let areas = listing["areas"].as_array_mut().unwrap();
+    areas.pop();
+    areas[0].as_table_mut().unwrap().remove("guests");
+    fs::write(&file, listing.to_string()).unwrap();
+    for order in ["revoke-keys train 0", "revoke-keys dispatcher 1"] {
+        Console(&network, 0, 1).run_text(order, 4);
+        let text = Console(&network, 0, 0).run_text(order, 6);
+        assert!(text.contains("INCOMPLETE: a border leads to"), "{text}");
+    }
+}

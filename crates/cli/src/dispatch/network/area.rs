@@ -39,6 +39,8 @@ pub struct AreaConsole<'a, 'b> {
 pub struct AreaTask<'a> {
     files: AreaFiles<'a>,
     pub selection: Option<AreaSelection>,
+    /// A copy of `selection` that outlasts the order, if it has routes.
+    route_selection: Option<Selection>,
     session: Option<Session>,
     pub report: AreaReport<'a>,
 }
@@ -48,9 +50,30 @@ impl<'a> AreaTask<'a> {
         Self {
             report: AreaReport::new(&files),
             files,
+            route_selection: (selection.as_ref().map(|it| &it.selection))
+                .filter(|it| it.has_routes())
+                .cloned(),
             selection,
             session: None,
         }
+    }
+
+    /// Returns a warning for each selected route from which a change has removed track. The order
+    /// omits that track, and so whatever connects its ends now.
+    pub fn describe_interrupted_routes(&mut self) -> Vec<String> {
+        let (Some(selection), Ok(known)) = (&mut self.route_selection, &self.files.known) else {
+            return Vec::new();
+        };
+        // With the earlier successions, more track counts as removed.
+        _ = selection.update_successions(|| known.list_successions());
+        let routes =
+            (known.get_layout().into_iter()).flat_map(|it| selection.list_interrupted_routes(it));
+        Vec::from_iter(routes.map(|route| {
+            format!(
+                "INCOMPLETE: a change of {} has removed track of --route {route:?}. Select any track that replaces it by name.",
+                self.report.entry.name
+            )
+        }))
     }
 
     pub fn into_report(mut self) -> AreaReport<'a> {
@@ -232,6 +255,13 @@ impl AreaConsole<'_, '_> {
                 let guests = &self.known.get_config().guest_dispatchers;
                 self.report.is_revoked_guest = guests.iter().any(|it| it.0 == *index);
                 self.execute_action(action);
+            }
+            Action::RevokeKeys(DeviceArgument::Train { .. }) => {
+                self.execute_action(action);
+                if self.report.status != AreaStatus::Unknown {
+                    // The summary needs the borders.
+                    _ = self.known.update_layout(&mut self.session.console);
+                }
             }
             _ => self.execute_action(action),
         }

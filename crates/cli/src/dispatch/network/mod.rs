@@ -100,6 +100,14 @@ pub fn run(
         }
     };
     let lift_refusal = execute_order(&order, &mut tasks, &mut print_report)?;
+    let route_warnings = match order.action {
+        Action::Stop(_) | Action::Close(_) | Action::LimitSpeed { .. } => Vec::from_iter(
+            tasks
+                .iter_mut()
+                .flat_map(AreaTask::describe_interrupted_routes),
+        ),
+        _ => Vec::new(),
+    };
     let mut reports = Vec::from_iter(tasks.into_iter().map(AreaTask::into_report));
     reports.iter_mut().for_each(print_report);
     if let Some(index) = order.resolution.find_unmatched_index() {
@@ -112,6 +120,10 @@ pub fn run(
     }
     let mut summary = Summary::new(listing, arguments, &order.action, &mut reports);
     summary.lines.extend(lift_refusal);
+    for warning in route_warnings {
+        summary.status = summary.status.max(Status::Refused);
+        summary.lines.push(warning);
+    }
     if let Some(warning) = origin_warning {
         summary.status = summary.status.max(Status::Unknown);
         summary.lines.push(warning);

@@ -119,8 +119,13 @@ impl Summary {
         let lacks_keys = |it: &AreaReport| !it.has_keys && it.status == AreaStatus::NotAuthorized;
         let mut are_keys_optional = is_query(action) || matches!(action, Action::Reinstate(_));
         let unlisted_areas = list_unlisted_areas(listing, reports);
-        let mut needs_all_areas = matches!(action, Action::StopAll(_))
-            || action.to_selection().is_some_and(|it| it.has_patterns());
+        let mut needs_all_areas = matches!(
+            action,
+            Action::StopAll(_)
+                | Action::RevokeKeys(
+                    DeviceArgument::Train { .. } | DeviceArgument::Dispatcher { .. }
+                )
+        ) || action.to_selection().is_some_and(|it| it.has_patterns());
         if let Some(train) = find_ordered_train(action) {
             are_keys_optional = is_confined(reports.iter());
             needs_all_areas = !are_keys_optional;
