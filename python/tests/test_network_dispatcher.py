@@ -78,6 +78,17 @@ def test_orders_about_a_train_state_whether_they_cover_it(railway):
     assert (list_statuses(stop.areas), stop.is_train_covered) == ([APPLIED] * 2, False)
 
 
+def test_holding_in_an_area_without_the_order_outweighs_a_path_of_an_earlier_journey(railway):
+    railway.register_train(0, EASTBOUND[:2])
+    # Missing keys are like a missing link to the area of the earlier journey.
+    railway.keys = [{}, *railway.keys[1:]]
+    railway.register_train(0, [(1, 2)])
+    railway.execute_command(1, commands.Impose(1, commands.Closure((0,))))
+    stop = create_dispatcher(railway, 1).stop_train(1, 0, TIMEOUT_S)
+    assert list_statuses(stop.areas)[:2] == [APPLIED, AreaStatus.REFUSED]
+    assert not stop.is_train_covered
+
+
 def test_lift_ends_only_the_restriction_that_its_sender_saw(railway):
     owner = create_dispatcher(railway, 1)
     owner.restrict_blocks(7, [(1, 0)], commands.StopBlocks, TIMEOUT_S)
@@ -116,6 +127,28 @@ def test_timeout_before_the_first_probe_takes_no_session_back(railway):
         assert list_statuses(earlier.send_commands(query, timeout_s)) == [expected]
     assert list_statuses(later.send_commands(query, 0)) == [AreaStatus.UNKNOWN]
     assert list_statuses(later.send_commands(query, TIMEOUT_S)) == [APPLIED]
+
+
+def test_fenced_dispatcher_opens_a_first_session_only_for_a_stop(railway):
+    earlier, later = (create_dispatcher(railway, 1) for _ in range(2))
+    for dispatcher, area, expected in [
+        (earlier, 0, APPLIED),
+        (later, 0, APPLIED),
+        (later, 1, APPLIED),
+        (earlier, 1, AreaStatus.NOT_SENT),
+    ]:
+        results = dispatcher.send_commands({area: commands.ShowTrain(0)}, TIMEOUT_S)
+        assert list_statuses(results) == [expected]
+    for identifier, dispatcher in enumerate([later, earlier]):
+        assert list_statuses(dispatcher.stop_all(identifier, TIMEOUT_S))[:2] == [APPLIED] * 2
+
+
+def test_dead_area_prevents_no_first_session_in_another(railway):
+    dispatcher = create_dispatcher(railway, 1)
+    for area in (0, 1):
+        results = dispatcher.send_commands({area: commands.ShowTrain(0)}, TIMEOUT_S)
+        assert list_statuses(results) == [APPLIED]
+        railway.areas[area].kill_replicas()
 
 
 def test_areas_take_turns_under_a_low_file_limit(railway, monkeypatch):

@@ -2,14 +2,16 @@
 
 use std::fs;
 
-use vumara_authority::{RestrictionId, TrainId};
-use vumara_client::{AreaStatus, NetworkDispatcherClient, NetworkServiceConfig};
+use vumara_authority::{Command, Restriction, RestrictionId, TrainId};
+use vumara_client::{
+    AreaStatus, NetworkDispatcherClient, NetworkRequest, NetworkServiceConfig, NetworkTrainClient,
+};
 use vumara_layout::{AreaId, Network};
 
 use crate::console::{AREAS, Console, find_pasted_arguments};
 use crate::dispatcher::{create_dispatcher, list_statuses};
 use crate::network::{RunningNetwork, create_line};
-use crate::support::{TIMEOUT, install_epoch, run_vumara};
+use crate::support::{TIMEOUT, install_epoch, run_vumara, wait_until};
 use crate::train::Train;
 
 const ID: RestrictionId = RestrictionId(1);
@@ -119,4 +121,55 @@ fn path_from_before_a_lossy_recovery_confines_no_train_until_its_next_request() 
         assert_eq!(stop.is_train_covered, expected);
         train.send_move(TIMEOUT).unwrap();
     }
+}
+
+/// Returns train 0, which has left its path in area 0 without deregistering, and is permitted in `area`.
+/// It has no keys for area 0, which is like having no link.
+fn begin_second_journey(network: &RunningNetwork, area: u32) -> NetworkTrainClient {
+    drop(Train::register(network, 0, 2, 0..=2, 0));
+    let (path, mut keys) = (
+        network.build_path(3 * area + 1..=3 * area + 2),
+        network.read_train_keys(0),
+    );
+    keys.remove(&AreaId(0));
+    network.set_position(0, &path);
+    let mut train = NetworkTrainClient::connect(&network.config, keys, TIMEOUT).unwrap();
+    let request = NetworkRequest::Register { path: path.clone() };
+    wait_until("the train is permitted", || {
+        train.send_request(&request, TIMEOUT).unwrap();
+        !train.get_permitted_path(&path).is_empty()
+    });
+    train
+}
+
+#[test]
+fn holding_in_an_area_without_the_order_outweighs_a_path_of_an_earlier_journey() {
+    let network = RunningNetwork::start(&create_line(&AREAS), 1);
+    let _train = begin_second_journey(&network, 1);
+    for id in [ID, RestrictionId(2)] {
+        let restriction = Restriction::Closure {
+            blocks: vec![vumara_authority::BlockId(0)],
+        };
+        network.send_command(1, 1, &Command::Impose { id, restriction });
+    }
+    let stop = Console(&network, 0, 0).run_text("--json stop-train 0 --id 2", 3);
+    let stop: serde_json::Value = serde_json::from_str(&stop).unwrap();
+    let result = create_dispatcher(&network, 0, 1).stop_train(ID, TrainId(0), TIMEOUT);
+    let statuses = [AreaStatus::Applied, AreaStatus::Refused];
+    assert_eq!(list_statuses(&result.areas)[..2], statuses);
+    let covered = [stop["is_train_covered"] == true, result.is_train_covered];
+    assert_eq!(covered, [false; 2]);
+}
+
+/// Area 0 shows the same path as for a train that is parked there.
+#[test]
+#[should_panic(expected = "the running train counts as covered")]
+fn path_of_an_earlier_journey_covers_no_train_in_an_area_that_is_not_asked() {
+    let network = RunningNetwork::start(&create_line(&AREAS), 1);
+    let _train = begin_second_journey(&network, 2);
+    let stop = create_dispatcher(&network, 0, 0).stop_train(ID, TrainId(0), TIMEOUT);
+    assert!(
+        !stop.is_train_covered,
+        "the running train counts as covered"
+    );
 }

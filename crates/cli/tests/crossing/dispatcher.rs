@@ -100,6 +100,36 @@ fn timeout_before_the_first_probe_takes_no_session_back() {
 }
 
 #[test]
+fn fenced_dispatcher_opens_a_first_session_only_for_a_stop() {
+    let network = RunningNetwork::start(&create_line(&[0, 1]), 1);
+    let [mut earlier, mut later] = [0, 0].map(|index| create_dispatcher(&network, 0, index));
+    let send_query = |dispatcher: &mut NetworkDispatcherClient, area| {
+        let query = BTreeMap::from([(AreaId(area), Command::ShowTrain { train: TrainId(0) })]);
+        list_statuses(&dispatcher.send_commands(&query, TIMEOUT))
+    };
+    assert_eq!(send_query(&mut earlier, 0), [Applied]);
+    for area in [0, 1] {
+        assert_eq!(send_query(&mut later, area), [Applied]);
+    }
+    assert_eq!(send_query(&mut earlier, 1), [NotSent]);
+    assert_eq!(list_statuses(&later.stop_all(ID, TIMEOUT)), [Applied; 2]);
+    let results = earlier.stop_all(RestrictionId(2), TIMEOUT);
+    assert_eq!(list_statuses(&results), [Applied; 2]);
+}
+
+#[test]
+fn dead_area_prevents_no_first_session_in_another() {
+    let mut network = RunningNetwork::start(&create_line(&[0, 1]), 1);
+    let mut dispatcher = create_dispatcher(&network, 0, 0);
+    for area in [0, 1] {
+        let query = BTreeMap::from([(AreaId(area), Command::ShowTrain { train: TrainId(0) })]);
+        let results = dispatcher.send_commands(&query, TIMEOUT);
+        assert_eq!(list_statuses(&results), [Applied]);
+        network.kill_area(area);
+    }
+}
+
+#[test]
 fn repetition_completes_an_order_that_a_dead_area_missed() {
     let mut network = RunningNetwork::start(&create_line(&[0, 1]), 1);
     let mut dispatcher = create_dispatcher(&network, 0, 0);

@@ -188,7 +188,13 @@ impl Summary {
             AreaStatus::NotConcerned => is_at_rest,
             status => status == AreaStatus::Applied,
         };
-        let is_covered = is_confined(applied) || (has_all_areas && reports.iter().all(is_settled));
+        // The confining path may be that of an earlier journey.
+        let is_held_without_order = reports.iter().any(|it| {
+            it.status != AreaStatus::Applied
+                && (it.location.as_ref()).is_some_and(|it| !it.details.record.path.is_empty())
+        });
+        let is_covered = (is_confined(applied) && !is_held_without_order)
+            || (has_all_areas && reports.iter().all(is_settled));
         let holdings = Vec::from_iter(reports.iter().filter_map(|report| {
             let location = report.location.as_ref()?;
             let (names, area) = (location.list_block_names().join(" "), &report.entry.name);
