@@ -35,6 +35,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [rules-of-stored-batches](rules-of-stored-batches.md): how corrected rules begin while stored batches replay unchanged.
 - [frozen-rules](frozen-rules.md): why released rules are one frozen copy, and how their state is converted.
 - [voted-rules](voted-rules.md): why withheld blocks, changes and recoveries are events of the four implementations.
+- [late-deregistration](late-deregistration.md): why a late deregistration still deletes a later passage.
 - [serials](serials.md): which restriction or removal a delayed command means.
 - [switch-rules](switch-rules.md): the voted rules of switches, and the gaps that their readers found.
 - [rules-of-0.5](rules-of-0.5.md): releases, old proofs and key rotations, and what the clients of 0.4.0 constrain.

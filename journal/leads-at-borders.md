@@ -6,7 +6,7 @@
 | An empty path ends a stop before its area has the release. | Fixed earlier: `stop_outlasts_a_deregistration_that_its_area_has_not_answered`. |
 | A stored stop is ignored without the area's keys. | [Fixed earlier.](bugs/bug-rear-block-skipped.md) |
 | A passage or yield order stays in another area. | [Fixed earlier.](bugs/bug-new-passage-keeps-passage-in-other-area.md) |
-| A stale holding confines a train. | Fixed earlier, for [recoveries](bugs/bug-recovered-holding-counts-as-covered.md) and [kept blocks](bugs/bug-kept-block-counts-as-covered.md). |
+| A stale holding confines a train. | Fixed earlier, for [recoveries](bugs/bug-recovered-holding-counts-as-covered.md) and [kept blocks](bugs/bug-kept-block-counts-as-covered.md). Confirmed for [an earlier journey](bugs/bug-earlier-journey-counts-as-covered.md), and partly fixed. |
 | `replace_keys` and unlisted keys skip the check for one train. | By reading, both now pass through that check in `open_session`. |
 | `status` lacks descriptors in a large network. | By reading, it now raises its limit. |
 | Two changes can move a border. | Each now [retires the block](bugs/bug-train-crosses-removed-border.md) at it. The track between can still be in both areas if `--neighbour-layout` misstates the neighbour. |

@@ -20,10 +20,10 @@ Each has an expected failure. Options that are not marked as run were rejected o
 
 | Bug | Options |
 |---|---|
-| A recall in a block whose sensor has failed | A train before that block and one inside it send the same inputs. Run: ending the order unless the block or its predecessor is `Clear`. The expected failure passed, and `recall_ends_when_the_front_enters_the_block` failed: no dispatcher could recall a failed block from a train that waits before it. Extending a recalled train does not help in a network, whose planner asks for nothing after a recall. Untried, and probably right: end such an order 20 s after it was given, which needs its time in the snapshot. |
-| A claim behind a parked train lasts 60 s; a ticket ends after 8 s; no claim applies above 64 dependencies | A parked train and a slow one send the same inputs. Run: claims of 10 s. The expected failure passed, and so did `tests/queue.rs`, whose trains pass in seconds. It was not kept: the longest claim would be 160 s, and a train would starve behind slower ones. A longer ticket lets a dead train delay others for as long. The bound on dependencies is what ended the queue's stall of execution. |
+| A recall in a block whose sensor has failed | A train before that block and one inside it send the same inputs. Run: ending the order unless the block or its predecessor is `Clear`. The expected failure passed, and `recall_ends_when_the_front_enters_the_block` failed: no dispatcher could recall a failed block from a train that waits before it. Extending a recalled train does not help in a network, whose planner asks for nothing after a recall. Ending the order after 20 s loses it for a train that was in a tunnel, and has not seen the recall. Run (`experiments/rule-variants.patch`): the recall stays, but the train is extended while no held block can show it. It then reaches a working sensor, which ends the order, and all vectors pass. A `Claim` stays stuck, so it covers no network, and it was not kept. |
+| A claim behind a parked train lasts 60 s; no claim applies above 64 dependencies | A parked train and a slow one send the same inputs. Run: claims of 10 s. The expected failure passed, and so did `tests/queue.rs`, whose trains pass in seconds. It was not kept: the longest claim would be 160 s, and a train would starve behind slower ones. Run: 15 s with 6 doublings, which keeps the longest claim. In 100 random hours of `tests/queue.rs` with running times of up to 40 s, the longest wait rose from 328 to 451 s, and the median of each hour's longest from 113 to 137 s. With 4 s nothing changed. Tickets [are now renewed](bugs/bug-slow-requests-lose-ticket.md). The bound on dependencies is what ended the queue's stall of execution. |
 | No switch moves while answers take over 1 s | No answer can be younger than its round trip, so any fix begins a movement later after the check for closures, vehicles and a recovery. That is a weaker promise. |
-| Each block that is added after a recovery is fenced | [A fence that ended with the others](fences.md#what-a-test-from-outside-found) let two trains into one block. Untried: no fence at all if 5 replicas have signed their stop, which a recovery from 3 lost machines never has. |
+| Each block that is added after a recovery is fenced | [A fence that ended with the others](fences.md#what-a-test-from-outside-found) let two trains into one block. Untried: no fence at all if 5 replicas have signed their stop, which a recovery from 3 lost machines never has. Or none unless a key of an added sensor was issued for an earlier epoch, but then an outdated record of keys would let two trains into one block. |
 | In a backlog, a train that starts waits for each sensor's next report | [Refreshing them](notifications.md#overload) took 30% of the execution thread, and prolonged the backlog. Without a backlog the wait is three rounds. |
 | Every snapshot holds all changes | Consoles read old changes from the state, and a restore derives the layout from them. Keeping only their digests needs a second transfer path in state transfer, the audit log, backups and recovery. |
 | Ordering keeps the limits of the initial roster | Limits from the newest roster would differ between replicas that started at different times, or from an empty disk, and those refuse each other's sets. They must change at an agreed tick. |

@@ -13,3 +13,5 @@
 in the same batches, and the console measures only its own wait, which an ordinary start on a slow link has too. Logical time has steps of 1 s and a lead of 2 s, so it cannot compare that wait with the restriction's age.
 Any rule that refuses the second `lift` therefore refuses the first, which the manual allows. A height that the first console stores would separate them only on one machine.
 The second run also needs a `lift` of an identifier that has never existed, and either two processes with one dispatcher's keys, or a second dispatcher's confirmation. `lift_that_waits_2_s_spares_the_first_use_of_its_identifier` stays an expected failure.
+
+A later attempt counted every wait (`experiments/rule-variants.patch`). That test then passed, but a new console's `lift` of a restriction that was 1 s old was refused, as predicted, and the vector `command_without_a_serial_needs_an_older_object` failed.
