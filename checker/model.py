@@ -260,6 +260,8 @@ class Operation(NamedTuple):
     value: int
     # It was not sent after this real time.
     sent_by_us: int = INFINITY
+    # Of an open, all 64 bits of `reference_height`, which is limited to `INFINITY`.
+    nonce: int = 0
 
     def describe(self) -> str:
         return (

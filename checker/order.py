@@ -60,11 +60,12 @@ class Order:
                 np.searchsorted(self.heights, self.latest_height[rows])
             ],
             inputs.sent_us[rows] + history.clock_uncertainty_us[inputs.stream[rows]],
+            inputs.nonce[rows],
         ]  # fmt: skip
         compute_rank = history.header.compute_rank
         for row in zip(*(column.tolist() for column in columns), strict=True):
             device, generation, kind, session, sequence, reference_height, value = row[:7]
-            payload_index, decision_index, earliest, latest, sent_from_us, decided_by_us = row[7:-1]
+            payload_index, decision_index, earliest, latest, sent_from_us, decided_by_us = row[7:-2]
             yield Operation(
                 device,
                 generation,
@@ -79,7 +80,8 @@ class Order:
                 sent_from_us,
                 decided_by_us,
                 value,
-                row[-1],
+                row[-2],
+                row[-1] % 2**64,
             )
 
 

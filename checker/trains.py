@@ -93,7 +93,7 @@ class TrainChecker:
         """A request of a new session implies an open whose answer was lost."""
         if operation.kind == Kind.OPEN:
             if operation.decision is not None:
-                prefix, name = divmod(operation.reference_height, 2**48)
+                prefix, name = divmod(operation.nonce, 2**48)
                 is_current = divmod(name, 2**32) >= self.session
                 self.may_be_continued = prefix == CONTINUATION_PREFIX and is_current
                 self.session = (operation.generation, operation.session + 1)

@@ -69,6 +69,20 @@ def grant_withheld_block(history: HistoryBuilder, is_faulty: bool) -> None:
     request_cleared_block(history, EXTENDED)
 
 
+def grant_block_after_rotation(history: HistoryBuilder, is_faulty: bool) -> None:
+    """Only an open that continues the current session, number 1, withholds nothing."""
+    history.request_move(1, [], encode_reply(PATH_END))
+    history.report_state(1, OCCUPIED)
+    held = encode_held_block(1, OCCUPIED)
+    history.request_registration(1, 1, encode_reply(PATH_END, held))
+    history.switch_keys(BLOCK_COUNT + 1, 1)
+    sent = history.send_input(BLOCK_COUNT + 1, "open")
+    sent["reference_height"] = (0xC048 if is_faulty else 0xC047) << 48 | 1
+    history.answer_input(sent, encode_reply(DESCRIBED, held))
+    history.request_move(1, [], encode_reply(PATH_END))
+    request_cleared_block(history, EXTENDED)
+
+
 def shorten_withholding_by_lowered_lifetime(history: HistoryBuilder, is_faulty: bool) -> None:
     apply_change(history, parameters=PARAMETERS | {"permission_lifetime_ms": 1000})
     grant_withheld_block(history, is_faulty)
@@ -232,6 +246,7 @@ def remove_train_within_raised_lifetime(history: HistoryBuilder, is_faulty: bool
     ("promise", "case"),
     [
         ("exclusion", grant_withheld_block),
+        ("exclusion", grant_block_after_rotation),
         ("exclusion", shorten_withholding_by_lowered_lifetime),
         ("exclusion", ignore_raised_wait),
         ("exclusion", move_withheld_switch),
