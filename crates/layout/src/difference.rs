@@ -5,7 +5,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::change::Draft;
 use crate::drawing::{Shape, is_along};
 use crate::matching::Matching;
-use crate::{BlockId, BlockLabels, Layout, LayoutChange, LinkDetails, SegmentId};
+use crate::{BlockId, BlockLabels, Layout, LayoutChange, LinkDetails, SegmentId, Switch};
+
+/// Whether a switch's or position's name has another index in `target`. Clamps, commands and
+/// detections refer to indexes, so they would then apply to another switch or position.
+fn has_moved_switch_name(current: &[Switch], target: &[Switch]) -> bool {
+    fn has_moved_name<T>(current: &[T], target: &[T], get_name: fn(&T) -> &String) -> bool {
+        let indexes = BTreeMap::from_iter(current.iter().map(get_name).zip(0_usize..));
+        (target.iter().map(get_name).zip(0..))
+            .any(|(name, index)| indexes.get(name).is_some_and(|&it| it != index))
+    }
+    has_moved_name(current, target, |switch| &switch.name)
+        || (current.iter().zip(target))
+            .any(|(current, target)| has_moved_name(&current.positions, &target.positions, |it| it))
+}
 
 impl Layout {
     /// Returns the change that gives this layout the track of `target`, whose own numbering is
@@ -33,8 +46,10 @@ impl Layout {
                 change.relabeled_blocks.insert(own, labels);
             }
         }
-        let altered_blocks = (change.relabeled_blocks.iter())
-            .filter(|(block, labels)| !self.keeps_switches(**block, &labels.details));
+        let altered_blocks = (change.relabeled_blocks.iter()).filter(|&(&block, labels)| {
+            !self.keeps_switches(block, &labels.details)
+                || has_moved_switch_name(self.block_switches(block), &labels.details.switches)
+        });
         let altered_blocks = BTreeSet::from_iter(altered_blocks.map(|(&block, _)| block));
         if !altered_blocks.is_empty() {
             return self.compute_change_retiring(target, &(retired_blocks | &altered_blocks));

@@ -1,5 +1,6 @@
 //! Layout changes keep the meaning of identifiers.
 
+use serde_json::json;
 use vumara_layout::{
     BlockDefinition, BlockId, GeneratorConfig, Layout, LayoutBuilder, LayoutChange, Point,
     RemovedTrack, Route, SegmentId, Succession, TrackComparison, generate_layout,
@@ -243,4 +244,34 @@ fn details_and_borders_change_in_place_whatever_the_order_of_links() {
     );
     let error = next.apply_checked_change(&removal).unwrap_err().to_string();
     assert!(error.contains("must keep its switches"), "{error}");
+}
+
+#[test]
+fn a_switch_or_position_name_at_another_index_retires_its_block() {
+    let create_layout = |names: [&str; 2], positions: [&str; 4]| {
+        let bytes = include_bytes!("data/junction.json");
+        let mut document: serde_json::Value = serde_json::from_slice(bytes).unwrap();
+        let junction = &mut document["blocks"][1];
+        let switches = names.map(|name| json!({"name": name, "positions": positions}));
+        junction["switches"] = json!(switches);
+        for index in 0..2 {
+            let needed = names.map(|name| json!({"switch": name, "position": positions[index]}));
+            junction["link_details"][index]["switch_positions"] = json!(needed);
+        }
+        Layout::from_bytes(document.to_string().as_bytes()).unwrap()
+    };
+    let layout = create_layout(["S1", "S2"], ["a", "b", "c", "d"]);
+    for (names, positions, is_retired) in [
+        (["S2", "S1"], ["a", "b", "c", "d"], true),
+        (["S0", "S1"], ["a", "b", "c", "d"], true),
+        (["S1", "S2"], ["a", "b", "d", "c"], true),
+        (["S1", "S2"], ["b", "a", "c", "d"], true),
+        (["Toe", "S2"], ["normal", "b", "c", "d"], false),
+    ] {
+        let change = layout.compute_change(&create_layout(names, positions));
+        let expected = Vec::from_iter(is_retired.then_some(BlockId(1)));
+        let retired = Vec::from_iter(change.retired_blocks.iter().copied());
+        assert_eq!(retired, expected, "{names:?} {positions:?}");
+        assert_eq!(change.relabeled_blocks.is_empty(), is_retired);
+    }
 }
