@@ -11,7 +11,7 @@ use vumara_protocol::SnapshotImage;
 
 /// The formats that [`import_snapshot`] reads.
 pub const STATE_VERSIONS: RangeInclusive<u8> = RulesVersion::V4 as u8..=RulesVersion::CURRENT as u8;
-/// The formats that [`export_snapshot`] writes.
+/// The formats to which [`export_snapshot`] converts.
 pub const EXPORTED_STATE_VERSIONS: RangeInclusive<u8> =
     RulesVersion::CURRENT as u8..=RulesVersion::CURRENT as u8;
 
@@ -23,12 +23,12 @@ pub fn export_snapshot(
     image: &SnapshotImage,
     state_version: u8,
 ) -> Result<SnapshotImage, ExecutionError> {
-    check_version(Some(state_version), EXPORTED_STATE_VERSIONS)?;
     check_version(image.bytes.first().copied(), STATE_VERSIONS)?;
-    Ok(match image.bytes[0] == RulesVersion::V4 as u8 {
-        true => convert_to_version_5(image),
-        false => image.clone(),
-    })
+    if image.bytes[0] == state_version {
+        return Ok(image.clone());
+    }
+    check_version(Some(state_version), EXPORTED_STATE_VERSIONS)?;
+    Ok(convert_to_version_5(image))
 }
 
 /// An image ends with its snapshot, to which version 5 adds fields that start empty.

@@ -787,6 +787,8 @@ fn version_4_ignores_later_inputs_and_converts_like_an_export() {
     let create_image = |machine: &Machine| machine.state.begin_checkpoint().unwrap().run().unwrap();
     let image = create_image(&machine);
     assert_eq!(read_snapshot_version(&image), Some(4));
+    // This release may be started on the data of an upgrade that its predecessor has confirmed.
+    assert!(vumara_execution::export_snapshot(&image, 4).unwrap() == image);
     let exported = vumara_execution::export_snapshot(&image, 5).unwrap();
     assert!(vumara_execution::export_snapshot(&exported, 4).is_err());
     machine.state.upgrade_state().unwrap();
