@@ -94,7 +94,12 @@ fn an_audit_log_that_a_pause_made_unverifiable_verifies_and_answers_queries() {
 fn an_export_from_0_is_incomplete_without_the_first_segment() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/released-pause");
     let log = "--log=audit/0000000000-00000000000000000001.audit";
-    run_query(&directory, &format!("export {log}"));
+    for (log, is_late) in [(log, true), ("--log=audit", false)] {
+        let output = run_vumara(&directory, ["audit", "export", "--cluster=.", log]);
+        let text = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success(), "{text}");
+        assert_eq!(text.contains("starts after height 1"), is_late, "{text}");
+    }
     for start in ["--from-height=0", "--from=0"] {
         run_query(&directory, &format!("export {start}"));
         let output = run_vumara(&directory, ["audit", "export", "--cluster=.", log, start]);

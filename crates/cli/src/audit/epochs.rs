@@ -72,6 +72,16 @@ pub fn warn_of_loss(summary: &ReplaySummary) {
     if let Some(height) = summary.lost_from_height {
         print_diagnostic!("warning: {}", describe_loss(summary.epoch, height));
     }
+    if let Some(text) = describe_late_start(summary) {
+        print_diagnostic!("warning: {text}");
+    }
+}
+
+pub fn describe_late_start(summary: &ReplaySummary) -> Option<String> {
+    let (epoch, height) = (summary.epoch, summary.late_start_height?);
+    Some(format!(
+        "the log of epoch={epoch} starts after height {height}, so the output lacks earlier batches"
+    ))
 }
 
 /// Returns the omission of a query that should reach the present, if `log` is not of the newest epoch.

@@ -16,8 +16,8 @@ use vumara_observer::audit::{
 use vumara_observer::format_time;
 
 use super::epochs::{
-    EpochArguments, count_unverified_segments, describe_absent_epoch, describe_later_epoch,
-    describe_loss, is_discarded, select_logged_epochs,
+    EpochArguments, count_unverified_segments, describe_absent_epoch, describe_late_start,
+    describe_later_epoch, describe_loss, is_discarded, select_logged_epochs,
 };
 use super::output::{write_json, write_summary};
 use super::{check_omissions, check_train_count};
@@ -402,6 +402,11 @@ impl AreaLogs {
             let summary = coverage.summary.as_ref()?;
             Some((coverage.area, summary.epoch, summary.lost_from_height?))
         });
+        for coverage in &coverages {
+            if let Some(text) = coverage.summary.as_ref().and_then(describe_late_start) {
+                print_diagnostic!("warning: {}", format_omission(coverage.area, text));
+            }
+        }
         for (area, epoch, height) in shortened.chain(discarded) {
             let advice = if self.has_selected_epoch {
                 ""

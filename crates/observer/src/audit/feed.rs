@@ -68,6 +68,8 @@ pub(super) struct Feed<'a> {
     decoder: EventDecoder<'a>,
     /// By block: its newest report, if the feed knows one.
     sensor_states: Vec<Option<SensorState>>,
+    /// By block whose reader may have a `Clear`: a batch time at or after that report.
+    clear_times_ms: Vec<Option<u64>>,
 }
 
 fn list_names(layout: &Layout, blocks: impl IntoIterator<Item = BlockId>) -> Vec<String> {
@@ -109,6 +111,7 @@ impl<'a> Feed<'a> {
         Self {
             decoder: EventDecoder::new(log, EventFilter::default()),
             sensor_states: Vec::new(),
+            clear_times_ms: Vec::new(),
         }
     }
 
@@ -123,6 +126,11 @@ impl<'a> Feed<'a> {
             BlockRecord::Silent | BlockRecord::Disturbed => None,
         };
         self.sensor_states = layout.blocks().map(get_state).collect();
+        let time_ms = state.last_batch().time_ms;
+        self.clear_times_ms = Vec::from_iter(
+            (self.sensor_states.iter())
+                .map(|&it| (it == Some(SensorState::Clear)).then_some(time_ms)),
+        );
         let mut changes = vec![FeedChange::Reset];
         changes.extend(layout.iter_live_blocks().filter_map(|block| {
             let state = self.sensor_states[block.index()]?;
@@ -150,8 +158,11 @@ impl<'a> Feed<'a> {
     pub(super) fn forget_unconfirmed_states(&mut self, state: &StateMachine) -> Result<()> {
         self.describe_state(state)?;
         // Rule 2.1 stores some `Clear` reports as `Disturbed`.
-        for state in &mut self.sensor_states {
-            state.take_if(|state| *state == SensorState::Disturbed);
+        for (index, record) in state.export_snapshot()?.blocks.iter().enumerate() {
+            if *record == BlockRecord::Disturbed {
+                self.sensor_states[index] = None;
+                self.clear_times_ms[index] = Some(state.last_batch().time_ms);
+            }
         }
         Ok(())
     }
@@ -159,10 +170,18 @@ impl<'a> Feed<'a> {
     /// Returns a line for each `Clear` that has expired in `state`. The time is linear in the state.
     pub(super) fn describe_expiries(&mut self, state: &StateMachine) -> Result<Vec<FeedChange>> {
         let (snapshot, layout) = (state.export_snapshot()?, &state.configuration().layout);
+        let max_age_ms = state.configuration().parameters.report_max_age_ms;
         let is_expired = |block: &BlockId| {
-            let is_silent = snapshot.blocks[block.index()] == BlockRecord::Silent;
-            (self.sensor_states[block.index()].take_if(|it| is_silent && *it == SensorState::Clear))
-                .is_some()
+            let index = block.index();
+            let expired =
+                self.clear_times_ms[index].take_if(|time_ms| match snapshot.blocks[index] {
+                    BlockRecord::Silent => true,
+                    // A fence stores a `Clear` without its date.
+                    BlockRecord::Disturbed => state.last_batch().time_ms > *time_ms + max_age_ms,
+                    BlockRecord::Clear { .. } | BlockRecord::Occupied => false,
+                });
+            self.sensor_states[index].take_if(|_| expired.is_some());
+            expired.is_some()
         };
         let names = list_names(layout, layout.iter_live_blocks().filter(is_expired));
         Ok(Vec::from_iter(
@@ -183,6 +202,8 @@ impl<'a> Feed<'a> {
             else {
                 continue;
             };
+            self.clear_times_ms[block.index()] =
+                (state == SensorState::Clear).then_some(executed.batch.time_ms);
             for state in was_occupied
                 .then_some(SensorState::Occupied)
                 .into_iter()

@@ -56,7 +56,7 @@ impl Interval {
         Ok(())
     }
 
-    fn has_start(self) -> bool {
+    pub(super) fn has_start(self) -> bool {
         self.from_ms > 0 || self.from_height > 0
     }
 

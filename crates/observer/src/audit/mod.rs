@@ -78,6 +78,9 @@ pub struct ReplaySummary {
     pub gaps: Vec<Gap>,
     /// The batches of the epochs that the observer missed entirely before this one.
     pub missed_epochs: Vec<Gap>,
+    /// The height after which the log starts, if that is within its epoch and no start was requested.
+    #[serde(skip)]
+    pub late_start_height: Option<u64>,
     /// The first height that a recovery has lost, if the replay reached it.
     pub lost_from_height: Option<u64>,
     /// The batches after the log's end that a recovery carried into a later epoch.
@@ -307,6 +310,8 @@ impl AuditLog {
         let (mut summary, _) =
             self.replay_from(older_count.saturating_sub(1), is_included, visit)?;
         summary.omissions = self.list_omissions(interval, &selection, &summary);
+        summary.late_start_height = Some(summary.first_batch.height)
+            .filter(|&height| !interval.has_start() && height > self.config.genesis.batch.height);
         (summary.omissions).extend(summary.diverged_height.map(|height| {
             format!("a later epoch has kept another batch of height {height} than the log's")
         }));

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tempfile::TempDir;
 use vumara_authority::{
-    BlockId, Command, Encoding, Layout, Request, Restriction, RestrictionId, SegmentId,
+    BlockId, Command, Encoding, Layout, Recovery, Request, Restriction, RestrictionId, SegmentId,
 };
 use vumara_config::{ClusterConfig, ReplicaAddresses, Visibility, write_toml};
 use vumara_execution::{Implementation, StateMachine};
@@ -188,6 +188,8 @@ pub struct Chain {
     pub last_version_2_height: u64,
     /// The height of a batch, and the signatures of a link that it has.
     pub publication: Option<(u64, AnswerCertificate)>,
+    /// The state after this height is that of a recovery, with a fence of 130 s.
+    pub recovery_height: Option<u64>,
     _directory: TempDir,
 }
 
@@ -221,6 +223,7 @@ impl Chain {
             log_directory: directory.path().join("audit"),
             last_version_2_height: 0,
             publication: None,
+            recovery_height: None,
             _directory: directory,
         };
         chain.set_epoch(0);
@@ -247,14 +250,12 @@ impl Chain {
         self.batches.clear();
         let config = &self.config;
         let configuration = config.to_authority_configuration(config.load_layout().unwrap());
-        let genesis = config.load_genesis().unwrap();
-        let mut state = StateMachine::restore(
-            &config.to_cluster(),
-            &configuration,
-            &find_implementation(),
-            &genesis,
-        )
-        .unwrap();
+        let restore_state = |image: &SnapshotImage| {
+            let implementation = find_implementation();
+            StateMachine::restore(&config.to_cluster(), &configuration, &implementation, image)
+                .unwrap()
+        };
+        let mut state = restore_state(&config.load_genesis().unwrap());
         for (height, (tick, time_ms)) in (1..).zip(stamps) {
             let inputs = EncodedInputs::encode(&list_inputs(height));
             let mut batch = Batch::with_aged_height(
@@ -275,6 +276,14 @@ impl Chain {
                 });
             }
             state.execute_batch(&batch).unwrap();
+            if self.recovery_height == Some(height) {
+                let genesis = state.create_epoch_genesis(Recovery {
+                    epoch: 1,
+                    may_have_lost_answers: false,
+                    fence_duration_ms: 130_000,
+                });
+                state = restore_state(&genesis.unwrap());
+            }
             self.batches.push(Arc::new(batch));
             self.images
                 .insert(height, state.begin_checkpoint().unwrap().run().unwrap());

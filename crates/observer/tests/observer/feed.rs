@@ -82,6 +82,27 @@ fn the_feed_reports_a_sensor_that_falls_silent_and_its_return() {
 }
 
 #[test]
+fn the_feed_reports_a_fenced_sensor_that_falls_silent() {
+    let mut chain = Chain::create();
+    chain.recovery_height = Some(2);
+    chain.build_batches(get_time_ms, |height| {
+        let mut inputs = list_inputs(height);
+        inputs.retain(|input| input.header.device.0 != 4 || height < 10);
+        inputs
+    });
+    drop(chain.write_log(&[(2, 30)]));
+    // The second reader resumes after the sensor's last report.
+    for (first_height, expected_height) in [(3, 18), (12, 20)] {
+        let lines = collect_lines(&chain, FeedStart::Height(first_height), || {}).into_iter();
+        let expiries = Vec::from_iter(lines.filter_map(|line| match line.change {
+            FeedChange::Silent { block } => Some((line.height, block)),
+            _ => None,
+        }));
+        assert_eq!(expiries, [(expected_height, "B4".to_owned())]);
+    }
+}
+
+#[test]
 fn the_feed_continues_after_an_incomplete_record_or_its_file_is_replaced() {
     for is_mirror in [false, true] {
         let chain = Chain::create();
