@@ -253,6 +253,23 @@ def test_equal_request_follows_the_answer_to_an_earlier_one(script):
     assert script.get_requests() == [None, None]
 
 
+def test_answer_to_an_earlier_equal_request_does_not_answer_the_call(script):
+    for _ in range(2):
+        script.planner.request_path(PATH[:2], [1])
+    for is_current in (False, True):
+        script.accept_request(0)
+        assert script.planner.areas[0].is_current == is_current
+
+
+def test_stored_stop_ends_while_each_answer_follows_the_next_call(script):
+    script.planner.request_path(PATH[:2], [1])
+    for stop_order in (1, None):
+        script.planner.request_path(PATH[:2], [1])
+        script.accept_request(0, stop_order=stop_order)
+        assert script.get_requests()[0] is not None
+        assert script.planner.find_stop_to_store(0) is (stop_order is not None)
+
+
 def test_stop_of_an_area_beyond_a_gap_applies_after_a_restart():
     script = Script([(0,), None])
     script.planner.restore_stop(1)

@@ -110,6 +110,8 @@ class AreaState:
     _requested_ms: int = 0
     is_renewal_deferred: bool = False
     """The application has renewed the last request, whose answer may precede that call."""
+    is_renewal_of_answer: bool = False
+    """The last request is such a renewal, and equals the one that the newest reply answers."""
     _latency_ms: int = 0
 
     @property
@@ -250,6 +252,8 @@ class AreaState:
     def send_request(self, request: Request) -> None:
         """Send `request` in place of the last one."""
         self.has_restored_stop, self.is_request_lost = self.is_stopping, False
+        is_repeated = self.unanswered_since_ms is None and request == self.train.request
+        self.is_renewal_of_answer = self.is_renewal_deferred and is_repeated
         self.is_renewal_deferred = False
         self.train.send_request(request)
         self._requested_ms = self.train.read_clock_ms()
@@ -281,7 +285,7 @@ class AreaState:
             # The last request may still execute.
             self._drop_omitted_blocks()
             return
-        self.is_current = True
+        self.is_current = not self.is_renewal_deferred
         if self.unanswered_since_ms is not None:
             self._latency_ms = self.train.read_clock_ms() - self._requested_ms
             self.unanswered_since_ms = None

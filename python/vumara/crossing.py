@@ -116,7 +116,8 @@ class Planner:
     def find_stop_to_store(self, index: int) -> bool | None:
         """Return whether a later process must restore a stop, or `None` if no end is certified."""
         area = self.areas[index]
-        return area.is_stopping if area.is_stopping or not area.is_unanswered else None
+        is_answered = not area.is_unanswered or (area.has_answered and area.is_renewal_of_answer)
+        return area.is_stopping if area.is_stopping or is_answered else None
 
     def register_path(self, path: Sequence[NetworkSegment]) -> None:
         """Register in each area that `path` names."""

@@ -862,15 +862,25 @@ fn attempts_to_40_unreachable_areas_leave_descriptors_to_the_application() {
     let mut client = NetworkClient::new(network, (0..40).map(create_client).collect());
     let group = client.add_group();
     let keys = (0..40).map(|area| (AreaId(area), derive_keys(ROSTER.sensor_count, 0)));
-    client.add_train(0, group, keys.collect()).unwrap();
-    let (mut socket_count, mut max_count) = (0, 0);
+    let train = client.add_train(0, group, keys.collect()).unwrap();
+    let path = vec![(AreaId(7), SegmentId(0)).into()];
+    (client.send_request(0, train, &NetworkRequest::Move { path, marks: 1 })).unwrap();
+    let (mut socket_count, mut max_count, mut path_socket_count) = (0, 0, 0);
     for now in (0..20_000_000).step_by(10_000) {
         client.handle_timeout(now);
         while let Some(action) = client.poll_action() {
-            socket_count += i32::from(matches!(action, Action::Connect(_)));
-            socket_count -= i32::from(matches!(action, Action::Close(_)));
+            let (connection, change) = match action {
+                Action::Connect(connection) => (connection, 1),
+                Action::Close(connection) => (connection, -1),
+                Action::Flush(_) => continue,
+            };
+            socket_count += change;
+            path_socket_count +=
+                change * i32::from(client.split_connection(connection).0 == AreaId(7));
             max_count = socket_count.max(max_count);
         }
     }
     assert!((280..=600).contains(&max_count), "max_count={max_count}");
+    // The area of the path keeps the attempts that suit a slow handshake.
+    assert!(path_socket_count >= 7 * 5, "{path_socket_count}");
 }

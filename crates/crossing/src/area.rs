@@ -50,6 +50,8 @@ pub(crate) struct AreaState {
     /// The application has renewed `last_request`, whose answer may precede that call. Another request
     /// follows the answer.
     pub(crate) is_renewal_deferred: bool,
+    /// `last_request` is such a renewal, and equals the request that the newest reply answers.
+    pub(crate) is_renewal_of_answer: bool,
     /// How long the newest answered request took.
     latency_us: u64,
     /// Whether the newest reply is to a request that was refused, and that omits a held block.
@@ -167,6 +169,9 @@ impl AreaState {
 
     pub(crate) fn record_request(&mut self, now_us: u64, request: &Request) {
         self.has_restored_stop |= self.is_stopping();
+        self.is_renewal_of_answer = self.is_renewal_deferred
+            && self.unanswered_since_us.is_none()
+            && self.last_request.as_ref() == Some(request);
         (self.last_request, self.is_request_lost) = (Some(request.clone()), false);
         self.unanswered_since_us.get_or_insert(now_us);
         (self.requested_at_us, self.is_renewal_deferred) = (now_us, false);

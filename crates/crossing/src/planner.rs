@@ -232,8 +232,10 @@ impl Planner {
     /// Returns whether a later process must restore a stop of `area`, or `None` to keep the last result,
     /// since an end of the stop would not be certified.
     pub fn find_stop_to_store(&self, area: AreaId) -> Option<bool> {
-        let is_stopping = self.get_area(area).is_stopping();
-        (is_stopping || !self.is_unanswered(area)).then_some(is_stopping)
+        let state = self.get_area(area);
+        let is_answered =
+            !self.is_unanswered(area) || (state.has_answered && state.is_renewal_of_answer);
+        (state.is_stopping() || is_answered).then(|| state.is_stopping())
     }
 
     /// Makes `area` get a deregistration that an earlier process could not deliver, unless the train

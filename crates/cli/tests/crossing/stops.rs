@@ -5,7 +5,7 @@ use std::time::Duration;
 use vumara_authority::{
     BlockId, Command, CommandReply, Outcome, Restriction, RestrictionId, TrainId,
 };
-use vumara_client::{NetworkClientError, NetworkRequest, NetworkTrainClient};
+use vumara_client::{NetworkClientError, NetworkReply, NetworkRequest, NetworkTrainClient};
 use vumara_layout::AreaId;
 
 use crate::network::{RunningNetwork, create_line};
@@ -19,6 +19,20 @@ const STOP: Command = Command::Impose {
 const LIFT: Command = Command::Lift {
     id: RestrictionId(1),
 };
+
+#[test]
+fn answer_to_an_earlier_equal_request_does_not_answer_the_call() {
+    let network = RunningNetwork::start(&create_line(&[0, 0, 1]), 1);
+    let mut train = Train::register(&network, 0, 1, 0..=2, u64::MAX);
+    train.wait_for_permission_end(Some(2));
+    train.send_move(TIMEOUT).unwrap();
+    train.send_move(Duration::ZERO);
+    // The train's answer is sent before this one, and waits in its sockets.
+    network.send_command(0, 0, &STOP);
+    let has_stop = |it: NetworkReply| it.replies[&AreaId(0)].reply.stop_order.is_some();
+    assert!(train.send_move(Duration::ZERO).is_none_or(has_stop));
+    assert!(train.send_move(TIMEOUT).is_some_and(has_stop));
+}
 
 fn wait_for_stop(train: &mut Train, area: u32) {
     wait_until("the train has received the stop", || {

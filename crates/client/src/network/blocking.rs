@@ -18,7 +18,8 @@ use crate::blocking::{
 };
 use crate::position::{list_occupied_segments, may_hide_overrun};
 use crate::{
-    Certified, Event, LinkStore, Micros, ReplicaStatus, SessionStatus, Transport, read_monotonic_us,
+    Certified, Event, LinkStore, Micros, ReplicaStatus, SessionStatus, Ticket, Transport,
+    read_monotonic_us,
 };
 
 /// What the areas answered during one call. It is no permission to move.
@@ -45,6 +46,8 @@ pub struct NetworkTrainClient {
     path_areas: BTreeSet<AreaId>,
     /// The newest replies since the application's newest request.
     replies: BTreeMap<AreaId, Certified<TrainReply>>,
+    /// The tickets of that request. The answer to a lower one may precede it.
+    tickets: BTreeMap<AreaId, Ticket>,
 }
 
 impl NetworkTrainClient {
@@ -102,6 +105,7 @@ impl NetworkTrainClient {
             link_stores,
             path_areas: BTreeSet::new(),
             replies: BTreeMap::new(),
+            tickets: BTreeMap::new(),
         };
         let deadline = compute_deadline(timeout);
         while !areas.iter().any(|&area| connected.is_open(area)) {
@@ -146,9 +150,11 @@ impl NetworkTrainClient {
             }
             if let Event::Answered {
                 certificate,
+                ticket,
                 is_superseded: false,
                 ..
             } = event.event
+                && self.tickets.get(&event.area) <= Some(&ticket)
                 && certificate.answer.outcome == Outcome::Executed
             {
                 let reply = TrainReply::decode(&certificate.answer.decision)
@@ -236,7 +242,8 @@ impl NetworkTrainClient {
                 }
             }
         }
-        (self.client).send_request(read_monotonic_us(), self.train, request)?;
+        let tickets = (self.client).send_request(read_monotonic_us(), self.train, request)?;
+        self.tickets = BTreeMap::from_iter(tickets);
         if is_registration {
             self.save_blocks()?;
         }

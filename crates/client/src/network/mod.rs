@@ -68,6 +68,8 @@ struct AreaClient {
     /// By [`NetworkGroupId`].
     groups: Vec<AreaGroup>,
     trains: BTreeMap<TrainHandle, NetworkTrainHandle>,
+    /// The trains that have a path, a block or a stop here.
+    urgent_train_count: u32,
 }
 
 /// One [`Client`] per area, and any number of trains that use them all. It does no I/O: a transport
@@ -102,6 +104,7 @@ impl NetworkClient {
                 addresses,
                 groups: Vec::new(),
                 trains: BTreeMap::new(),
+                urgent_train_count: 0,
             }
         };
         Self {

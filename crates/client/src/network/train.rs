@@ -31,6 +31,8 @@ pub(super) struct NetworkTrain {
     pub(super) sessions: Vec<AreaSession>,
     /// By [`AreaId`]: whether the train counts among the users of its group's connections.
     is_connected: Vec<bool>,
+    /// By [`AreaId`]: whether it counts in [`AreaClient::urgent_train_count`].
+    is_urgent: Vec<bool>,
     /// By [`AreaId`]: the ticket of the last request.
     tickets: Vec<Option<Ticket>>,
     /// By [`AreaId`]: the last session that this process has opened, or else the stored one.
@@ -51,6 +53,7 @@ impl NetworkTrain {
             index: None,
             sessions: (areas.iter().map(|_| AreaSession::WithoutKeys)).collect(),
             is_connected: vec![false; areas.len()],
+            is_urgent: vec![false; areas.len()],
             tickets: vec![None; areas.len()],
             last_sessions: vec![None; areas.len()],
             has_opened: vec![false; areas.len()],
@@ -202,7 +205,25 @@ impl NetworkTrain {
         }))
     }
 
+    /// Exempts the areas on which a permission depends from the limit of connection attempts.
+    fn update_attempt_limits(&mut self, areas: &mut [AreaClient]) {
+        let area_count = areas.len();
+        for (area, state) in (0..).map(AreaId).zip(areas) {
+            let is_urgent = self.planner.get_path().iter().any(|it| it.area == area)
+                || self.planner.has_listed_blocks(area)
+                || self.planner.find_stop_to_store(area) == Some(true);
+            let was_urgent = std::mem::replace(&mut self.is_urgent[area.index()], is_urgent);
+            state.urgent_train_count += u32::from(is_urgent);
+            state.urgent_train_count -= u32::from(was_urgent);
+            (state.client).share_descriptors(match state.urgent_train_count {
+                0 => area_count,
+                _ => 1,
+            });
+        }
+    }
+
     pub(super) fn update_connections(&mut self, areas: &mut [AreaClient]) {
+        self.update_attempt_limits(areas);
         for (area, AreaClient { client, groups, .. }) in (0..).map(AreaId).zip(areas) {
             let is_needed = match self.sessions[area.index()] {
                 AreaSession::WithoutKeys
