@@ -207,10 +207,9 @@ fn seed_with_a_kept_block_of_a_stop_extends_after_the_lift() {
     assert_eq!(run_seed(4_200_000_110).violations, []);
 }
 
-/// The cluster keeps ordering. Whether the schedule or the product prevents the upgrade is not traced.
+/// The schedule paused one of the 3 replicas that a dispatcher reached, because it heeded only the newest isolation.
 #[test]
-#[should_panic(expected = "check: Progress")]
-fn seed_with_a_paused_replica_confirms_its_upgrade() {
+fn seed_with_two_isolated_clients_confirms_its_upgrade() {
     assert_eq!(run_seed(8_200_000_074).violations, []);
 }
 

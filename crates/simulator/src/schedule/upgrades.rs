@@ -56,20 +56,12 @@ impl Scheduler {
             return None;
         }
         // A dispatcher that reaches only 3 replicas needs them all to confirm a change.
-        let unreached = self
-            .simulation
-            .world
-            .faults
-            .find_newest(|fault| match fault {
-                Fault::DeviceIsolation { replicas, .. } => Some(*replicas),
-                _ => None,
-            });
-        let replicas = self.draw_subset(
-            unreached
-                .unwrap_or(ReplicaMask::ALL)
-                .difference(self.faulty),
-            1,
-        );
+        let unreached = (self.simulation.world.faults.iter()).filter_map(|fault| match fault {
+            Fault::DeviceIsolation { replicas, .. } => Some(*replicas),
+            _ => None,
+        });
+        let unneeded = unreached.fold(ReplicaMask::ALL, ReplicaMask::intersection);
+        let replicas = self.draw_subset(unneeded.difference(self.faulty), 1);
         let fault = match self.random.random_range(0..3) {
             0 => self.draw_crash(replicas),
             1 => Fault::Pause { replicas },
