@@ -28,7 +28,7 @@ faulty ones list it too, the command has 3 listings in a batch with one true rea
 - So the commands of 1 or 2 stalled owners are listed again, and with 3 the clock of each lister counts alone. Of 5 correct owners, 3 are in one of the two groups, so nothing waits if all are included.
 
 An owner first ended its stall 32 ticks after one of its sets was included. Comparing the ordered readings with those in heartbeats ends it after one latency,
-and a replica that returns to a running cluster has none.
+and a replica that returns to a running cluster has none. Liars [could prolong it](bugs/bug-liars-prolong-stall.md) by their heartbeats, so now a recent tick also counts.
 
 ## Result
 

@@ -298,8 +298,11 @@ impl Node {
             "too many decisions",
         )?;
         let expires_at = self.challenges.compute_expiry(heartbeat.returned_challenge);
-        self.confirmations.record_report(sender, expires_at, report);
         let challenged_at = expires_at.saturating_sub(VOTE_LIFETIME);
+        (self.elapsed_clock).record_signed_tick(sender, challenged_at, report.max_signed_tick);
+        let own_tick = self.participation.get_max_signed_tick();
+        (self.elapsed_clock).record_signed_tick(self.identity.replica, now, own_tick);
+        self.confirmations.record_report(sender, expires_at, report);
         self.repair_windows[sender.index()].acknowledge_through(challenged_at);
         (self.elapsed_clock).record_heartbeat(sender, challenged_at, heartbeat.elapsed_clock_ms);
         // Votes also end when their sender falls silent.

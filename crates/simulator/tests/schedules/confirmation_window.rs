@@ -5,8 +5,9 @@ use vumara_adversary::peer::PeerFault;
 use vumara_authority::Encoding;
 use vumara_change::ClusterReply;
 use vumara_consensus::Phase;
-use vumara_protocol::ReplicaMask;
-use vumara_simulator::{Config, Effect, Fault, FaultId, Healing, SECOND};
+use vumara_consensus::message::{InputSet, Message, OwnerStatement, SetVersion};
+use vumara_protocol::{InputHeader, InputKind, InputRef, PackedInputs, ReplicaMask};
+use vumara_simulator::{Config, Delivery, Effect, Fault, FaultId, Healing, SECOND};
 
 const WINDOW_MS: u64 = 6_000;
 /// Above the window and everything that may extend it.
@@ -116,4 +117,67 @@ fn restart_beside_2_faulty_replicas_costs_one_repetition() {
         // The faulty clocks restart at least every 512 ticks.
         cluster.run_for_ms(4_500);
     });
+}
+
+/// X and Y list only a forged command, and state `is_stalled` and a clock that restarts in every tick.
+fn falsify_set(set: &InputSet, is_stalled: bool) -> InputSet {
+    let header = InputHeader {
+        kind: InputKind::Command,
+        ..InputHeader::default()
+    };
+    let payload = &[1];
+    InputSet {
+        version: SetVersion::V5(OwnerStatement {
+            elapsed_clock_ms: set.tick << 32,
+            is_stalled,
+            ..OwnerStatement::default()
+        }),
+        inputs: PackedInputs::pack([InputRef { header, payload }].into_iter()),
+        ..set.clone()
+    }
+}
+
+/// The sets of D and E never get a fourth echo, so X and Y are 2 of the only 5 included owners. They
+/// let no reading seem recent, except to `informed_replicas`.
+fn check_change_beside_late_owners(informed_replicas: ReplicaMask, is_stalled: bool) {
+    let mut config = create_config();
+    config.settings.min_tick_interval_us = 32_000;
+    let mut cluster = Cluster::start(config);
+    cluster.set_filter(&[], move |from, to, message| match message {
+        Message::Set(set) if [D, E].contains(&set.owner) => drop_if(to == A || is_faulty(to)),
+        Message::Set(set) if is_faulty(set.owner) => {
+            let mut false_set = falsify_set(set, is_stalled);
+            if let SetVersion::V5(statement) = &mut false_set.version
+                && !informed_replicas.is_empty()
+            {
+                statement.elapsed_clock_ms = set.get_statement().unwrap().elapsed_clock_ms;
+            }
+            replace_with(Message::Set(false_set.into()))
+        }
+        Message::Heartbeat(heartbeat) if is_faulty(from) && !informed_replicas.contains(to) => {
+            let mut heartbeat = heartbeat.clone();
+            heartbeat.elapsed_clock_ms ^= 1 << 40;
+            replace_with(Message::Heartbeat(heartbeat))
+        }
+        _ => Delivery::Deliver,
+    });
+    cluster.run_for_ms(5_000);
+    let excluded_count = cluster.get_status(B).peers[D.index()].excluded_set_count;
+    assert!(excluded_count > 100, "excluded_count={excluded_count}");
+    cluster.simulation.start_roster_change();
+    let is_applied = (cluster.simulation).run_until(3 * SECOND, |it| !it.is_changing());
+    assert!(is_applied, "no change is confirmed");
+    assert_eq!(cluster.finish().get_effect_count(Effect::Confirmation), 1);
+}
+
+/// If A stated a stall alone, its listings of commands would not count.
+#[test]
+fn liars_beside_2_late_owners_censor_no_command() {
+    check_change_beside_late_owners(ReplicaMask::of(A).complement(), false);
+}
+
+/// If a correct owner stated a stall with them, their clocks would count by themselves.
+#[test]
+fn liars_beside_2_late_owners_expire_no_proposal() {
+    check_change_beside_late_owners(ReplicaMask::default(), true);
 }
