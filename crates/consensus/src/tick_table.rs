@@ -15,6 +15,8 @@ pub(crate) struct TickTable {
     numbers: BTreeSet<u64>,
     /// By tick, when it needs its next step. A tick that only a message can advance has no entry.
     timers: BTreeMap<u64, Micros>,
+    /// The ticks up to this one hold only notarized sets, and this replica's.
+    released_tick: u64,
 }
 
 impl TickTable {
@@ -24,6 +26,7 @@ impl TickTable {
             ticks: HashMap::new(),
             numbers: BTreeSet::new(),
             timers: BTreeMap::new(),
+            released_tick: 0,
         }
     }
 
@@ -83,6 +86,20 @@ impl TickTable {
 
     pub(crate) fn discard_unverified(&mut self, senders: ReplicaMask) {
         (self.ticks.values_mut()).for_each(|tick| tick.discard_unverified(senders));
+    }
+
+    pub(crate) fn get_released_tick(&self) -> u64 {
+        self.released_tick
+    }
+
+    /// Drops the sets that no replica can need from the decided ticks up to `last_number`.
+    pub(crate) fn release_sets_through(&mut self, last_number: u64) {
+        if last_number > self.released_tick {
+            for number in self.numbers.range(self.released_tick + 1..=last_number) {
+                (self.ticks.get_mut(number).into_iter()).for_each(|tick| tick.release_sets());
+            }
+            self.released_tick = last_number;
+        }
     }
 
     pub(crate) fn prune_through(&mut self, number: u64) {

@@ -6,7 +6,8 @@
 //! has 3 listings on one side of that end.
 //!
 //! Liars can keep up to 2 late owners out of every tick. So a replica also lists an input that it has
-//! not received, once 3 owners have listed it in included or excluded sets of a recent period.
+//! not received, once 3 owners have listed it in included or excluded sets of a recent period. An
+//! excluded set that arrives after its tick counts with the next one.
 //!
 //! An epoch's first batch needs 5 sets, unless 2,048 ticks have passed without one. An epoch that
 //! began under version 1 always needs them (see `first_batch_budget`), and a late replica skips the

@@ -45,6 +45,9 @@ impl Node {
         self.skip_empty_ticks(now);
         // One more period stays, for peers that lag a little.
         (self.ticks).prune_through(self.get_settled_tick().saturating_sub(PERIOD_TICKS));
+        // Neither the echo nor the log limits a late set, and faulty peers can keep its tick held.
+        (self.ticks)
+            .release_sets_through(self.ledger.get_applied_tick().saturating_sub(WINDOW_TICKS));
     }
 
     fn may_count_next_tick(&mut self, now: Micros) -> bool {

@@ -6,7 +6,9 @@
 use super::Node;
 use crate::Micros;
 use crate::ledger::{CountedTick, DecidedSets, FinishedLedgerJob, LedgerJob, is_period_end};
+use crate::message::InputSet;
 use crate::timing::PERIOD_TICKS;
+use std::sync::Arc;
 use vumara_protocol::{AGREEMENT_QUORUM, ReplicaMask};
 
 #[derive(Debug, Default)]
@@ -17,6 +19,8 @@ pub(super) struct LedgerJobs {
     tick: u64,
     unstarted: Option<LedgerJob>,
     finished: Option<FinishedLedgerJob>,
+    /// The excluded sets that have arrived after their tick was applied, and since the last count began.
+    late_sets: Vec<Arc<InputSet>>,
 }
 
 impl Node {
@@ -35,6 +39,14 @@ impl Node {
     pub fn finish_ledger_job(&mut self, job: FinishedLedgerJob) {
         if job.ledger.get_applied_tick() == self.ledger_jobs.tick {
             self.ledger_jobs.finished = Some(job);
+        }
+    }
+
+    /// Keeps `set`, which its owner has just sent, for the next count if its applied tick has excluded it.
+    pub(super) fn record_late_set(&mut self, set: &Arc<InputSet>) {
+        let tick = (self.ticks.get_tick(set.tick)).filter(|tick| tick.is_applied);
+        if tick.is_some_and(|tick| tick.is_excluded_and_unheard(set.owner)) {
+            self.ledger_jobs.late_sets.push(set.clone());
         }
     }
 
@@ -58,6 +70,7 @@ impl Node {
             return Some(counted);
         }
         let sets = self.offer_ledger_job(sets)?;
+        self.ledger_jobs.late_sets.clear();
         Some((self.ledger).count_sets(&self.identity.cluster, self.identity.replica, sets))
     }
 
@@ -74,6 +87,7 @@ impl Node {
         if (jobs.min_listing_count).is_none_or(|count| sets.count_listings() < count) {
             return Some(sets);
         }
+        jobs.late_sets.clear();
         jobs.tick = self.ledger.get_applied_tick() + 1;
         jobs.unstarted = Some((self.ledger).begin_job(&identity.cluster, identity.replica, sets));
         None
@@ -97,7 +111,14 @@ impl Node {
             set_sizes.record_sets(included.iter().map(|set| &**set));
             let owners: ReplicaMask = included.iter().map(|set| set.owner).chain([own]).collect();
             let sets = (owners.complement().iter()).filter_map(|owner| tick.get_direct_set(owner));
-            excluded.extend(sets.filter(|set| !set_sizes.is_padded(set)).cloned());
+            let late_sets =
+                (self.ledger_jobs.late_sets.iter()).filter(|set| set.tick >= first_tick);
+            excluded.extend(
+                late_sets
+                    .chain(sets)
+                    .filter(|set| !set_sizes.is_padded(set))
+                    .cloned(),
+            );
         }
         Some(DecidedSets { included, excluded })
     }

@@ -185,7 +185,15 @@ impl Node {
                     .try_spend_tokens(now, byte_count))
         {
             let hop = self.peers[sender].get_hop();
-            (self.ticks.update_tick(set.tick)).add_set(now, sender, hop, set);
+            let is_released = set.tick <= self.ticks.get_released_tick();
+            if set.owner == sender && !is_released {
+                self.record_late_set(&set);
+            }
+            let tick = self.ticks.update_tick(set.tick);
+            match is_released {
+                true => tick.add_notarized_set(set),
+                false => tick.add_set(now, sender, hop, set),
+            }
         }
         Ok(())
     }

@@ -186,6 +186,20 @@ impl Tick {
         }
     }
 
+    /// Returns whether `owner` is excluded, and has neither sent a set nor abstained.
+    pub(crate) fn is_excluded_and_unheard(&self, owner: ReplicaId) -> bool {
+        let decision = self.statements.get_instance(owner).get_decision();
+        decision.is_some_and(|it| !it.is_inclusion()) && !self.sets.get_heard().contains(owner)
+    }
+
+    /// Drops the sets of other owners that are not notarized.
+    pub(crate) fn release_sets(&mut self) {
+        for owner in ReplicaMask::of(self.own).complement().iter() {
+            let digest = self.statements.get_instance(owner).get_notarized();
+            self.sets.retain_set(owner, digest);
+        }
+    }
+
     /// Takes an unverified statement from `sender`, which is `hop` away.
     ///
     /// After the acceptance deadline, an echo counts for an owner only if a third replica relayed

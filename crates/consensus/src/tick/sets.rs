@@ -97,6 +97,13 @@ impl Sets {
         (!std::mem::replace(&mut held.is_logged, true)).then(|| held.set.clone())
     }
 
+    /// Drops the sets of `owner` that neither have `digest` nor are logged.
+    pub(crate) fn retain_set(&mut self, owner: ReplicaId, digest: Option<Digest>) {
+        for sets in [&mut self.direct, &mut self.fetched] {
+            sets[owner.index()].take_if(|held| !held.is_logged && Some(held.digest) != digest);
+        }
+    }
+
     /// Drops the padded sets of other owners than `own`, and returns the digests to echo.
     pub(crate) fn take_echo(
         &mut self,

@@ -3,10 +3,11 @@
 use crate::support::*;
 use std::cell::Cell;
 use std::rc::Rc;
+use std::sync::Arc;
 use vumara_adversary::peer::{Padding, PeerFault};
-use vumara_consensus::message::{Message, RepairRequest, Request};
+use vumara_consensus::message::{InputSet, Message, RepairRequest, Request};
 use vumara_consensus::timing::MAX_OPEN_TICKS;
-use vumara_protocol::{ReplicaId, ReplicaMask};
+use vumara_protocol::{PackedInputs, ReplicaId, ReplicaMask};
 use vumara_simulator::{Config, Damage, Delivery, Fault, FaultId, MILLISECOND, SECOND, Topology};
 
 const MAX_LOG_BYTES: usize = 16 << 20;
@@ -102,6 +103,54 @@ fn replica_whose_base_cannot_rise_drops_old_ticks() {
         let ticks = (cluster.log).select_all(|from, _, it| get_tick(it).filter(|_| from == B));
         assert_eq!(ticks.contains(&tick), is_held);
     }
+}
+
+/// The liars send B their sets only after it has applied the tick, so neither the echo nor the log
+/// limits those. B holds all ticks, because none gets a certificate.
+#[test]
+fn late_sets_leave_the_memory_although_their_ticks_stay() {
+    const SET_BYTES: usize = 30_000;
+    let mut cluster = Cluster::start(create_config_with_checkpoints(60_000));
+    cluster.stop_replicas(&[A]);
+    let padding = Padding {
+        byte_count: 0,
+        finality_victims: ReplicaMask::ALL,
+        ..PADDING
+    };
+    cluster.begin_attack(&[X, Y], PeerFault::Padding(padding));
+    // The filter of `Cluster` would hold each message.
+    (cluster.simulation).set_filter(ReplicaMask::default(), |from, to, message| {
+        let is_timely = matches!(message, Message::Set(set) if set.inputs.bytes.len() < SET_BYTES);
+        drop_if(from == X && to == B && is_timely)
+    });
+    let first_tick = cluster.get_status(B).tick + 100;
+    let (mut sets, mut max_held_count) = (Vec::new(), 0);
+    for tick in first_tick..first_tick + 1_000 {
+        cluster.wait_until(|cluster| cluster.get_status(B).tick > tick + 2);
+        // The odd ticks get their sets 200 ticks later than the even ones.
+        let set = Arc::new(InputSet {
+            tick: tick - 200 * (tick % 2),
+            owner: X,
+            wall_clock_ms: 0,
+            aged_height: 0,
+            takes_share: false,
+            version: Default::default(),
+            restart_nonces: Vec::new(),
+            predecessor: None,
+            inputs: PackedInputs {
+                bytes: vec![0; SET_BYTES],
+            },
+        });
+        sets.push(Arc::downgrade(&set));
+        (cluster.simulation).inject_message(X, B, Message::Set(set));
+        sets.retain(|set| set.strong_count() > 0);
+        max_held_count = max_held_count.max(sets.len());
+    }
+    assert!(
+        (32..=128).contains(&max_held_count),
+        "max_held_count={max_held_count}"
+    );
+    cluster.finish();
 }
 
 /// The snapshots of A, B and C take 5 checkpoint intervals, so every fifth vote is that late.

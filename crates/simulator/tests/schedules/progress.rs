@@ -1,7 +1,7 @@
 //! Liars that attack progress beside a correct replica that is slow, distant or absent.
 
 use crate::support::*;
-use vumara_adversary::peer::{Obstruction, PeerFault};
+use vumara_adversary::peer::{Obstruction, PeerFault, SetFault};
 use vumara_consensus::message::{Heartbeat, Message};
 use vumara_protocol::{Ballot, Claim, ReplicaId, TickStatement};
 use vumara_simulator::{
@@ -268,6 +268,21 @@ fn device_that_reaches_3_replicas_is_served_while_liars_exclude_their_sets() {
         assert!(cluster.get_status(C).peers[A.index()].excluded_set_count > 100);
         cluster.finish_within(300);
     }
+}
+
+/// The sets of B and C arrive long after their ticks are applied. X and Y list nothing.
+#[test]
+fn device_that_reaches_3_replicas_is_served_while_2_of_their_sets_arrive_after_their_ticks() {
+    let mut cluster = Cluster::start_scripted(create_config());
+    cluster.isolate_client();
+    cluster.begin_attack(&[X, Y], PeerFault::FalseInputSets(Some(SetFault::Omit)));
+    cluster.set_filter(&[B, C], |_, _, message| match message {
+        Message::Set(set) if [B, C].contains(&set.owner) => Delivery::Delay(95 * MILLISECOND),
+        _ => Delivery::Deliver,
+    });
+    cluster.run_for_ms(4_000);
+    assert!(cluster.get_status(A).peers[B.index()].excluded_set_count > 100);
+    cluster.finish_within(1_000);
 }
 
 /// B to E echo the set of A, and lose power before their votes are synced. The first copies that
