@@ -21,6 +21,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [return-under-load](return-under-load.md): a restart at 10x, and a catch-up at 20x.
 - [disk-writes](disk-writes.md): how the log and the archive shrank.
 - [resource-bounds](resource-bounds.md): what peers can make a replica store, hold and transfer, and the bound of each.
+- [checkpoint-choice](checkpoint-choice.md): how all replicas choose the same checkpoints, whatever their settings and the padding.
 - [rollback-and-forged-addresses](rollback-and-forged-addresses.md): why restoring all data directories forks the history, and what a host without a key can delay.
 - [signatures](signatures.md) †: the cost of signing and verifying, and the choice of scheme.
 - [peer-transport](peer-transport.md): why peer links use QUIC.

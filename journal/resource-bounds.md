@@ -14,7 +14,7 @@ D is 1 KiB per device, and at least 128 MiB. L is 3 D.
 | Quantity | Who can move it | Bound before | Bound now |
 |---|---|---|---|
 | Bytes per logged set | Its owner | 4 times the third largest, plus 35 KB | The same |
-| Log, while no checkpoint is stable | 2 liars and 1 absent replica | **None** | L, or one checkpoint interval if that is more, and the open ticks |
+| Log, while no checkpoint is stable | 2 liars and 1 absent replica | **None** | L, and the open ticks. [A checkpoint follows](checkpoint-choice.md) at L/2. |
 | Log and batches of a replica that alone lacks the votes | The same | **None:** it stopped signing, and went on following | The same as above |
 | Log across restarts | The same | **None:** each start allowed another interval | The stored log counts |
 | Ticks between checkpoints | The same: under 5 sets keep batch time still | 32,768, or 2 GB of padding | 4,096 |
@@ -28,7 +28,7 @@ D is 1 KiB per device, and at least 128 MiB. L is 3 D.
 | Snapshot rate | 2 liars, if 2 correct wall clocks are over 8 s off | **One per period** | 2 per 1,000 ticks, besides one per interval |
 | Archive | Nobody | Its budget | The same |
 | Ticks in memory | 2 liars and 1 absent replica | 2,048 for a signer; **none** for one whose base they hold back | 4,288 |
-| Sets in memory | Their sender | 2 per owner and tick; 8 MiB/s per peer | The same |
+| Sets in memory | Their sender | 2 per owner and tick; 8 MiB/s per peer | The same, and only notarized ones from 128 ticks after the tick is applied |
 | Unverified statements, finality votes, checkpoint votes | Their sender | 24 per tick, 4 and 8 per peer | 24, 4 and 9 |
 | Queues of a link | The peer, by not reading | Twice the largest message, for 1 or 5 s | The same |
 | Results copied for a relay request | Any peer | 2 MiB/s of headers, each worth up to **20 KB** | 4 MiB/s of results |
@@ -55,7 +55,7 @@ D is 1 KiB per device, and at least 128 MiB. L is 3 D.
 
 It resumes because every decided tick has 3 correct signers, whose horizons cover it. Those 3 therefore reach the newest checkpoint, and every replica saves its newest one. The other 2 fetch it, which gives 5 votes.
 
-L must exceed what liars can log while checkpoints do become stable, or they could cause a stall in every interval. That is 4,096 ticks of about 75 KB, or 300 MB. With 384 MiB over 1,000 ticks remain for the snapshot.
+L must exceed what liars can log while checkpoints do become stable, or they could cause a stall in every interval. That is 4,096 ticks of about 75 KB, or 300 MB. With 384 MiB over 1,000 ticks remain for the snapshot. Larger padding makes the checkpoint come sooner.
 
 ## Snapshot files
 
@@ -77,4 +77,3 @@ and the replica asked only for certificates above its applied tick. It now asks 
 - The padded sets of up to 95 ticks, 6.6 MB, must still cross the returning replica's link. In simulation 58 such ticks delayed the first new batch to 1.3 s after the start at 60 Mbit/s, and to 1.95 s at 40 Mbit/s, which misses the deadline.
 - Liars that fill a thin link with padded sets make that replica slow for as long as they continue. `replica_fetches_withheld_sets_as_fast_as_its_peers_accept_them` shows that, and passes only for most draws of its delays:
   8 seeds gave 273 to 654 ms against its 500 ms with the earlier repair, 399 to 572 ms with a request in every round, and 244 to 496 ms with nearly the final rule.
-- A set that arrives after the echo stays in memory until its tick is pruned, even if it is padded. The budget per peer and the count of ticks bound that.

@@ -192,7 +192,7 @@ impl SetVersion {
     }
 }
 
-/// One owner's part of [`vumara_protocol::OwnerStatements`].
+/// One owner's part of [`vumara_protocol::OwnerStatements`]. Its own encoding is that of version 4.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct OwnerStatement {
     /// See [`vumara_protocol::OwnerClocks`].
@@ -203,12 +203,24 @@ pub struct OwnerStatement {
     pub requests_batch: bool,
     /// Present from the activation of a change until its link has a certificate.
     pub link_signature: Option<Arc<LinkSignature>>,
+    /// The owner's [`crate::Settings::checkpoint_interval_ms`]. It is 0 in version 4.
+    #[borsh(skip)]
+    pub checkpoint_interval_ms: u16,
 }
+
+/// From version 5 on, a set's flags hold [`OwnerStatement::is_stalled`] in this bit.
+const STALL_FLAG: u8 = 1 << 7;
+/// The same for [`OwnerStatement::requests_batch`].
+const BATCH_REQUEST_FLAG: u8 = 1 << 6;
 
 impl BorshSerialize for InputSet {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let version_index = self.version.to_batch_version() as u8 - BatchVersion::V2 as u8;
-        let flags = u8::from(self.takes_share) | version_index << 1;
+        let mut flags = u8::from(self.takes_share) | version_index << 1;
+        if let SetVersion::V5(statement) = &self.version {
+            flags |= STALL_FLAG * u8::from(statement.is_stalled);
+            flags |= BATCH_REQUEST_FLAG * u8::from(statement.requests_batch);
+        }
         (
             self.tick,
             self.owner,
@@ -217,8 +229,15 @@ impl BorshSerialize for InputSet {
             flags,
         )
             .serialize(writer)?;
-        if let Some(statement) = self.get_statement() {
-            statement.serialize(writer)?;
+        match &self.version {
+            SetVersion::V2 | SetVersion::V3 => {}
+            SetVersion::V4(statement) => statement.serialize(writer)?,
+            SetVersion::V5(it) => (
+                it.elapsed_clock_ms,
+                it.checkpoint_interval_ms,
+                &it.link_signature,
+            )
+                .serialize(writer)?,
         }
         (&self.restart_nonces, &self.predecessor, &self.inputs).serialize(writer)
     }
@@ -233,9 +252,19 @@ impl BorshDeserialize for InputSet {
             0 => SetVersion::V2,
             1 => SetVersion::V3,
             2 => SetVersion::V4(OwnerStatement::deserialize_reader(reader)?),
-            3 => SetVersion::V5(OwnerStatement::deserialize_reader(reader)?),
+            _ if (flags & !(STALL_FLAG | BATCH_REQUEST_FLAG)) >> 1 == 3 => {
+                let (elapsed_clock_ms, checkpoint_interval_ms, link_signature) =
+                    BorshDeserialize::deserialize_reader(reader)?;
+                SetVersion::V5(OwnerStatement {
+                    elapsed_clock_ms,
+                    is_stalled: flags & STALL_FLAG != 0,
+                    requests_batch: flags & BATCH_REQUEST_FLAG != 0,
+                    link_signature,
+                    checkpoint_interval_ms,
+                })
+            }
             _ => {
-                let message = format!("flags={flags} of an input set must be at most 7");
+                let message = format!("flags={flags} of an input set name no known version");
                 return Err(io::Error::new(io::ErrorKind::InvalidData, message));
             }
         };
@@ -322,10 +351,7 @@ pub struct Heartbeat {
     /// How long ago the sender last had a backlog that should be dropped.
     pub stale_age_us: Option<Micros>,
     /// The lowest height whose batch the sender serves.
-    #[borsh(serialize_with = "write_height", deserialize_with = "read_height")]
     pub retained_height: u64,
-    /// The sender's [`crate::Settings::checkpoint_interval_ms`].
-    pub checkpoint_interval_ms: u16,
     /// The sender's wall clock, in Unix time.
     pub wall_clock_ms: u64,
     /// See [`OwnerStatement::elapsed_clock_ms`].
@@ -358,17 +384,6 @@ fn write_age<W: io::Write>(age_us: &Micros, writer: &mut W) -> io::Result<()> {
 
 fn read_age<R: io::Read>(reader: &mut R) -> io::Result<Micros> {
     u32::deserialize_reader(reader).map(Micros::from)
-}
-
-/// Writes 6 bytes, which suffice for 4,000 years at the shortest tick.
-fn write_height<W: io::Write>(height: &u64, writer: &mut W) -> io::Result<()> {
-    writer.write_all(&(*height).min(u64::MAX >> 16).to_le_bytes()[..6])
-}
-
-fn read_height<R: io::Read>(reader: &mut R) -> io::Result<u64> {
-    let mut bytes = [0; 8];
-    reader.read_exact(&mut bytes[..6])?;
-    Ok(u64::from_le_bytes(bytes))
 }
 
 /// How a replica whose execution lags obtains results from its peers.

@@ -35,6 +35,11 @@ fn measure_set(set: &InputSet) -> [u64; 2] {
     [set.get_input_count() as u64, set.inputs.bytes.len() as u64]
 }
 
+/// Returns the most bytes of inputs in a set that is not padded, beside a peak of `peak_byte_count`.
+pub(crate) fn compute_max_accepted_bytes(peak_byte_count: u64) -> u64 {
+    PADDING_FACTOR * peak_byte_count + SLACK_BYTES
+}
+
 impl SetSizes {
     pub(crate) fn record_outage(&mut self, device_count: u32) {
         self.backlog_count = (device_count / BACKLOG_DIVISOR).into();
@@ -74,7 +79,7 @@ impl SetSizes {
     pub(crate) fn is_padded(self, set: &InputSet) -> bool {
         let [input_count, byte_count] = measure_set(set);
         input_count > PADDING_FACTOR * self.input_count + SLACK_INPUT_COUNT
-            || byte_count > PADDING_FACTOR * self.byte_count + SLACK_BYTES
+            || byte_count > compute_max_accepted_bytes(self.byte_count)
     }
 }
 

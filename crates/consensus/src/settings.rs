@@ -23,7 +23,7 @@ pub struct Settings {
     /// The hop bound on links without delay. It should exceed the scheduling delays of correct replicas.
     pub min_hop_bound_us: Micros,
     /// A checkpoint follows the first period that ends in each such interval of batch time, and
-    /// comes after 4,096 ticks at the latest, or sooner under load. The replicas use the median of their values.
+    /// comes after 4,096 ticks at the latest, or sooner under load. Sets state it, and the median counts.
     pub checkpoint_interval_ms: u64,
     /// The rate at which each peer may fetch batches and snapshot chunks.
     pub serving_bytes_per_s: u64,
@@ -35,9 +35,6 @@ pub struct Settings {
     #[serde(skip)]
     pub max_log_bytes: Option<usize>,
 }
-
-/// The valid values of [`Settings::checkpoint_interval_ms`].
-pub(crate) const CHECKPOINT_INTERVALS_MS: std::ops::RangeInclusive<u64> = 10..=60_000;
 
 impl Default for Settings {
     fn default() -> Self {
@@ -81,7 +78,7 @@ impl Settings {
             (
                 "checkpoint_interval_ms",
                 self.checkpoint_interval_ms,
-                CHECKPOINT_INTERVALS_MS,
+                10..=60_000,
             ),
             (
                 "serving_bytes_per_s",
@@ -114,8 +111,8 @@ pub struct Limits {
     /// A replica that holds this many bytes of batches stops ordering at the next checkpoint, until
     /// it can prune.
     pub max_retained_bytes: usize,
-    /// The same for the log's records. Two padded sets in each tick between two checkpoints take three
-    /// quarters of it, which leaves over 1,000 ticks for the later one to become stable.
+    /// The same for the log's records. A checkpoint follows once the sets can take half of it, which
+    /// leaves the other half for that checkpoint to become stable.
     pub max_log_bytes: usize,
 }
 

@@ -2,7 +2,7 @@
 
 use crate::frame::MAX_LINK_BYTES;
 use crate::input_codec::EncodedInputs;
-use crate::{AnswerCertificate, Digest, HashDomain, OwnerClocks, OwnerStatements};
+use crate::{AnswerCertificate, Digest, HashDomain, OwnerClocks, OwnerStatements, PeriodSummary};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -29,7 +29,7 @@ pub enum BatchVersion {
     V3,
     /// Adds the [`OwnerStatements`].
     V4,
-    /// Differs from version 4 only in the rules that execute it.
+    /// Adds the [`PeriodSummary`], and has other rules than version 4.
     V5,
 }
 
@@ -196,6 +196,9 @@ impl Batch {
 
     /// Clears the fields that the version lacks, and computes the height and the digest.
     fn complete_id(mut self) -> Self {
+        if self.version < BatchVersion::V5 || self.statements.clocks.is_none() {
+            self.statements.period = None;
+        }
         if self.version < BatchVersion::V4 {
             self.statements = OwnerStatements::default();
         }
@@ -221,7 +224,7 @@ impl Batch {
         (self.restart_nonces.iter().chain(aged_height))
             .try_for_each(|value| BorshSerialize::serialize(value, writer))?;
         if self.version >= BatchVersion::V4 {
-            BorshSerialize::serialize(&self.statements, writer)?;
+            self.statements.write_with_period(writer)?;
         }
         Ok(())
     }
@@ -263,6 +266,11 @@ impl Batch {
         self.statements.link_signatures.as_deref()
     }
 
+    /// See [`OwnerStatements::period`].
+    pub fn period_summary(&self) -> Option<&PeriodSummary> {
+        self.statements.period.as_deref()
+    }
+
     /// Whether this is a stored batch of version 1, whose inputs carry timestamps instead of
     /// heights. Only decoding creates one.
     pub fn is_version_1(&self) -> bool {
@@ -285,6 +293,7 @@ impl Batch {
             + self.restart_nonces.len() * 8
             + self.inputs.bytes.len()
             + self.owner_clocks().map_or(0, size_of_val)
+            + self.period_summary().map_or(0, size_of_val)
             + self.link_signatures().map_or(0, |_| MAX_LINK_BYTES)
     }
 }
@@ -316,9 +325,12 @@ impl BorshDeserialize for Batch {
                 true => u64::deserialize_reader(reader)?,
                 false => 0,
             },
-            statements: match version >= BatchVersion::V4 {
-                true => OwnerStatements::deserialize_reader(reader)?,
-                false => OwnerStatements::default(),
+            statements: match version {
+                BatchVersion::V1 | BatchVersion::V2 | BatchVersion::V3 => {
+                    OwnerStatements::default()
+                }
+                BatchVersion::V4 => OwnerStatements::deserialize_reader(reader)?,
+                BatchVersion::V5 => OwnerStatements::read_with_period(reader)?,
             },
             inputs: EncodedInputs::deserialize_reader(reader)?,
         };

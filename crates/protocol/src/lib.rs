@@ -57,7 +57,7 @@ pub use mac::{
     Challenge, DeviceKeys, DeviceSecrets, KeyEntry, KeyRange, KeyTable, MacKey, MacTag,
     MasterSecret, SecretId, SecretSource, TAG_BATCH_LENGTH, WrappedKey, WrappingKey,
 };
-pub use owner_statements::{LinkSignature, OwnerClocks, OwnerStatements};
+pub use owner_statements::{LinkSignature, OwnerClocks, OwnerStatements, PeriodSummary};
 pub use packed_inputs::{PackedInput, PackedInputs, PackedReader};
 pub use priority::Priority;
 pub use reader::DecodeError;

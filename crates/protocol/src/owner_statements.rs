@@ -1,7 +1,11 @@
 //! What the owners of input sets state besides inputs, as a batch records it.
 
-use crate::{Answer, AnswerCertificate, REPLICA_COUNT, ReplicaMask, Signature};
+use crate::{Answer, AnswerCertificate, REPLICA_COUNT, ReplicaId, ReplicaMask, Signature};
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::io::{self, Read};
+
+/// Replaces the tag of [`OwnerStatements::clocks`] if a [`PeriodSummary`] follows them.
+const PERIOD_TAG: u8 = 2;
 
 /// Readings of the owners' elapsed-time clocks, from which execution bounds the age of a command.
 ///
@@ -25,11 +29,59 @@ pub struct LinkSignature {
     pub signature: Signature,
 }
 
-/// The fields that a batch has from version 4 on.
+/// What the ticks of one period have included. All replicas choose their checkpoints by it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct PeriodSummary {
+    /// The median of the owners' settings in the last tick that included 5 sets, or 0 if none did.
+    pub checkpoint_interval_ms: u16,
+    /// How much of a replica's log the period's sets can take.
+    pub set_size_kib: u32,
+}
+
+/// The fields that a batch has from version 4 on. Its own encoding omits `period`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct OwnerStatements {
     /// Present if the batch has a command, ends a period, or has a set that states a stall.
     pub clocks: Option<Box<OwnerClocks>>,
     /// The [`LinkSignature`]s of at least 3 sets of this tick, for one answer. They are unverified.
     pub link_signatures: Option<Box<AnswerCertificate>>,
+    /// Present if the batch ends a period, from version 5 on, and only beside `clocks`.
+    #[borsh(skip)]
+    pub period: Option<Box<PeriodSummary>>,
+}
+
+impl OwnerStatements {
+    /// Writes all fields. With a summary, one mask replaces the tags of the readings, so the length is the same.
+    pub(crate) fn write_with_period<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let (Some(clocks), Some(period)) = (&self.clocks, &self.period) else {
+            return self.serialize(writer);
+        };
+        let has_reading = |owner: &ReplicaId| clocks.readings_ms[owner.index()].is_some();
+        let owners: ReplicaMask = ReplicaId::all().filter(has_reading).collect();
+        (PERIOD_TAG, owners).serialize(writer)?;
+        (clocks.readings_ms.iter().flatten()).try_for_each(|it| it.serialize(writer))?;
+        (clocks.stalled_listers, period, &self.link_signatures).serialize(writer)
+    }
+
+    /// Reads what [`Self::write_with_period`] writes.
+    pub(crate) fn read_with_period<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let tag = u8::deserialize_reader(reader)?;
+        if tag != PERIOD_TAG {
+            return Self::deserialize_reader(&mut [tag].chain(reader));
+        }
+        let mut readings_ms = [None; REPLICA_COUNT];
+        for owner in ReplicaMask::deserialize_reader(reader)?.iter() {
+            readings_ms[owner.index()] = Some(u64::deserialize_reader(reader)?);
+        }
+        let (stalled_listers, period, link_signatures) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            clocks: Some(Box::new(OwnerClocks {
+                readings_ms,
+                stalled_listers,
+            })),
+            link_signatures,
+            period: Some(period),
+        })
+    }
 }

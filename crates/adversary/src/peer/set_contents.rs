@@ -53,7 +53,8 @@ fn forge_reports(
 }
 
 /// For 512 ticks each, the clock stands still to hide an outage, or restarts in every tick to expire
-/// all proposals. Every other tick states a stall. A link's signature is invalid.
+/// all proposals. Every other tick states a stall. A link's signature is invalid, and the
+/// checkpoint interval is extreme.
 fn falsify_statement(set: &InputSet) -> OwnerStatement {
     let mut link_signature = set.get_statement().and_then(|it| it.link_signature.clone());
     if let Some(signed) = &mut link_signature {
@@ -64,6 +65,7 @@ fn falsify_statement(set: &InputSet) -> OwnerStatement {
         is_stalled: set.tick.is_multiple_of(2),
         requests_batch: true,
         link_signature,
+        checkpoint_interval_ms: if set.tick % 128 < 64 { 1 } else { u16::MAX },
     }
 }
 

@@ -21,6 +21,7 @@
 mod job;
 mod listings;
 mod merge;
+mod set_statistics;
 mod statements;
 
 pub(crate) use job::{CountedTick, DecidedSets};
@@ -30,6 +31,7 @@ use crate::message::InputSet;
 use crate::timing::{FIRST_TICK, LAST_PREDECESSOR_TICK, PERIOD_TICKS};
 use listings::Listings;
 use merge::{MergedInput, merge_sets};
+use set_statistics::SetStatistics;
 use statements::{collect_link_signatures, record_readings, screen_commands};
 use std::sync::Arc;
 use vumara_protocol::input_codec::{EncodedInputs, InputEncoder};
@@ -61,14 +63,22 @@ pub(crate) struct AppliedTick {
     pub(crate) displaced_inputs: Vec<InputHeader>,
 }
 
+/// What the included sets have stated. Like the listings, it is forgotten at the end of each period.
+#[derive(Clone, Copy, Debug, Default)]
+struct Period {
+    clocks: OwnerClocks,
+    statistics: SetStatistics,
+    /// The highest version of those sets, if that is at least 4.
+    version: Option<BatchVersion>,
+}
+
 #[derive(Debug)]
 pub(crate) struct Ledger {
     applied_tick: u64,
     /// The newest batch. Before the epoch's first one, it is not yet agreed.
     tip: BatchId,
     time_ms: u64,
-    /// Like the listings, they are forgotten at the end of each period.
-    clocks: OwnerClocks,
+    period: Period,
     listings: Listings,
     /// Those of the excluded sets that came from their owners. No batch depends on them.
     excluded_listings: Listings,
@@ -83,7 +93,7 @@ impl Ledger {
             applied_tick: 0,
             tip,
             time_ms: 0,
-            clocks: OwnerClocks::default(),
+            period: Period::default(),
             has_version_1_genesis,
             listings: Listings::new(seed),
             excluded_listings: Listings::new(seed),
@@ -96,7 +106,7 @@ impl Ledger {
     pub(crate) fn skip_to(&mut self, tip: BatchId) {
         self.applied_tick = tip.tick.max(FIRST_TICK - 1);
         (self.tip, self.time_ms) = (tip, tip.time_ms);
-        self.clocks = OwnerClocks::default();
+        self.period = Period::default();
         self.listings.clear();
         self.excluded_listings.clear();
     }
@@ -142,12 +152,17 @@ impl Ledger {
             self.tip = cluster.genesis.batch;
             self.time_ms = self.tip.time_ms;
         }
-        let stalled_owners = record_readings(&mut self.clocks, sets);
+        self.period.statistics.record_tick(sets);
+        let stalled_owners = record_readings(&mut self.period.clocks, sets);
         let mut displaced_inputs = Vec::new();
         let mut inputs = merge_sets(sets.iter().map(|set| &***set));
         for set in sets {
-            let commands =
-                screen_commands(&mut self.clocks, stalled_owners, set.owner, &mut inputs);
+            let commands = screen_commands(
+                &mut self.period.clocks,
+                stalled_owners,
+                set.owner,
+                &mut inputs,
+            );
             if own == Some(set.owner) {
                 displaced_inputs.extend(commands);
             }
@@ -157,6 +172,7 @@ impl Ledger {
         }
         self.listings.add_inputs(&inputs);
         let version = self.find_version(sets);
+        self.period.version = (version >= BatchVersion::V4).then_some(version);
         let matches =
             (self.listings).take_matches(version >= BatchVersion::V3, &mut displaced_inputs);
         let mut headers = Vec::with_capacity(matches.len());
@@ -186,8 +202,9 @@ impl Ledger {
                 version,
                 aged_height: select_ranked(sets, MATCH_QUORUM - 1, |set| set.aged_height),
                 statements: OwnerStatements {
-                    clocks: has_clocks.then(|| self.clocks.into()),
+                    clocks: has_clocks.then(|| self.period.clocks.into()),
                     link_signatures,
+                    period: ends_period.then(|| self.period.statistics.to_summary().into()),
                 },
             };
             let batch = Batch::from_header(header, inputs);
@@ -195,7 +212,7 @@ impl Ledger {
             applied.batch = Some(Arc::new(batch));
         }
         if ends_period {
-            self.clocks = OwnerClocks::default();
+            self.period = Period::default();
             applied.unmatched_inputs =
                 own.map_or_else(Vec::new, |own| self.listings.list_unmatched(own));
             self.listings.clear();
@@ -225,12 +242,9 @@ impl Ledger {
 
     /// A program rejects a set of a later version than its own. So it can have applied neither a tick
     /// with one nor a later tick, and a replica that applies its ticks after the upgrade forms the
-    /// same batches. Version 4 lasts for the period, so that no batch omits the period's clocks.
+    /// same batches. Versions from 4 on last for the period, so that no batch omits its clocks or summary.
     fn find_version(&self, sets: &[&Arc<InputSet>]) -> BatchVersion {
-        let min_version = match self.clocks.readings_ms.iter().any(Option::is_some) {
-            true => BatchVersion::V4,
-            false => BatchVersion::V2,
-        };
+        let min_version = self.period.version.unwrap_or(BatchVersion::V2);
         (sets.iter().map(|set| set.version.to_batch_version())).fold(min_version, Ord::max)
     }
 }

@@ -107,6 +107,8 @@ pub struct Node {
     /// Below this tick, the replica had another key.
     first_key_tick: u64,
     limits: Limits,
+    /// The setting that this replica's sets state.
+    checkpoint_interval_ms: u16,
     outbox: Outbox,
     syncs: SyncMeter,
     peers: Peers,
@@ -190,6 +192,8 @@ impl Node {
         let mut node = Self {
             first_key_tick: *identity.find_key_ticks().start(),
             limits,
+            checkpoint_interval_ms: u16::try_from(settings.checkpoint_interval_ms)
+                .unwrap_or(u16::MAX),
             syncs: SyncMeter::default(),
             peers,
             clock: TickClock::new(settings, now),

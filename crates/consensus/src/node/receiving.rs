@@ -344,8 +344,6 @@ impl Node {
             self.outbox.send_message(ReplicaMask::of(sender), answer);
         }
         peer.record_heartbeat(now, heartbeat);
-        let stated = (self.peers.iter_heartbeats(now)).map(|it| it.1.checkpoint_interval_ms);
-        self.pipeline.checkpoint_interval.adopt_median(stated);
         Ok(())
     }
 

@@ -285,7 +285,6 @@ impl Node {
             admission_age_us: self.lister.compute_admission_age(now),
             stale_age_us: self.lister.compute_stale_age(now),
             retained_height: self.pipeline.chain.get_retained_height(),
-            checkpoint_interval_ms: self.pipeline.checkpoint_interval.get_configured_ms(),
             wall_clock_ms: self.wall_clock.read_ms(now),
             elapsed_clock_ms: self.elapsed_clock.read_ms(now),
             restart_nonce: self.participation.get_nonce(),
@@ -349,6 +348,7 @@ impl Node {
                     is_stalled: self.elapsed_clock.is_stalled(now),
                     requests_batch: self.clock.is_batch_due(tick),
                     link_signature: self.link_signature.clone(),
+                    checkpoint_interval_ms: self.checkpoint_interval_ms,
                 }),
                 restart_nonces: nonces.collect(),
                 predecessor: self

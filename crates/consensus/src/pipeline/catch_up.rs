@@ -164,7 +164,7 @@ impl BatchPipeline {
             && (holder_count < MATCH_QUORUM
                 || certified.batch.tick > max_logged_tick
                 || certified.batch.time_ms.abs_diff(committed.time_ms)
-                    > self.checkpoint_interval.get_agreed_ms());
+                    > self.checkpoint_interval_ms);
         // In the other two cases ordering waits for execution.
         let may_fetch = !self.execution.is_transfer_paused(now)
             || !self.pending_changes.is_empty()

@@ -6,7 +6,7 @@
 //! observers, and so that a returning replica fetches large batches from more peers at once.
 //!
 //! **Checkpoints.** At the first period's end in every 8 s or 4,096 ticks (256 while batch time stands still), after one input per device
-//! (at least 500,000), and within 512 ticks of a key proposal, a replica copies its state. Another
+//! (at least 500,000), after sets that can fill half of the log's limit, and within 512 ticks of a key proposal, a replica copies its state. Another
 //! thread syncs the copy, and then the replica signs its root.
 //! Three signatures certify a checkpoint, and five allow pruning the log. A replica whose root
 //! differs stops answering, and restores its state. It keeps and serves at most 5 snapshots,
@@ -30,7 +30,8 @@
 
 mod catch_up;
 pub(crate) mod chain;
-mod checkpoint_interval;
+#[cfg(test)]
+mod checkpoint_choice_tests;
 mod checkpoints;
 mod execution_tracker;
 mod fetcher;
@@ -46,7 +47,6 @@ use crate::outbox::{Deferred, Outbox};
 use crate::timing::{FIRST_TICK, HEARTBEAT_INTERVAL, WINDOW_TICKS};
 use crate::{Action, ExecutionCommand, ExecutionEvent, Limits, LogRecord, Micros, Settings};
 use chain::Chain;
-use checkpoint_interval::CheckpointInterval;
 use checkpoints::Checkpoints;
 pub use checkpoints::MAX_IMAGE_COUNT;
 use execution_tracker::ExecutionTracker;
@@ -59,7 +59,7 @@ use std::sync::Arc;
 use transfer::SnapshotTransfer;
 use vumara_protocol::{
     BatchId, BatchVersion, CheckpointVote, Identity, InputHeader, InputKind, InputRef,
-    KEY_ACTIVATION_TICKS, ReplicaId, SnapshotImage,
+    KEY_ACTIVATION_TICKS, PeriodSummary, ReplicaId, SnapshotImage,
 };
 
 /// The most ticks between two checkpoints.
@@ -88,7 +88,8 @@ struct PendingChange {
 pub(crate) struct BatchPipeline {
     identity: Identity,
     limits: Limits,
-    pub(crate) checkpoint_interval: CheckpointInterval,
+    /// That of the last dispatched batch that states one, and until then this replica's setting.
+    checkpoint_interval_ms: u64,
     pub(crate) chain: Chain,
     pub(crate) checkpoints: Checkpoints,
     pub(crate) execution: ExecutionTracker,
@@ -107,8 +108,10 @@ pub(crate) struct BatchPipeline {
     last_checkpoint: BatchId,
     /// The time of the last dispatched or restored end of a period.
     period_time_ms: u64,
-    /// In the batches that were dispatched since then.
+    /// In the batches that were dispatched since the last checkpoint.
     dispatched_input_count: u64,
+    /// See [`PeriodSummary::set_size_kib`]. It covers the periods that those batches have ended.
+    set_byte_count: u64,
     /// Whether the log or the batches exceed their limit, and `last_checkpoint` can become stable.
     pub(crate) must_prune: bool,
     /// Whether a batch that was dispatched since the last checkpoint may replace a key.
@@ -141,7 +144,7 @@ impl BatchPipeline {
         let mut pipeline = Self {
             limits,
             identity,
-            checkpoint_interval: CheckpointInterval::new(settings),
+            checkpoint_interval_ms: settings.checkpoint_interval_ms,
             chain: Chain::new(base.batch),
             checkpoints: Checkpoints::default(),
             execution: ExecutionTracker::default(),
@@ -156,6 +159,7 @@ impl BatchPipeline {
             last_checkpoint: BatchId::default(),
             period_time_ms: 0,
             dispatched_input_count: 0,
+            set_byte_count: 0,
             must_prune: false,
             has_key_command: false,
             pending_changes: VecDeque::new(),
@@ -352,7 +356,7 @@ impl BatchPipeline {
         {
             self.execution.record_dispatched(now, batch.id());
             self.dispatched_input_count += u64::from(batch.inputs().input_count);
-            let is_checkpoint = self.record_period_end(batch.id());
+            let is_checkpoint = self.record_period_end(batch.id(), batch.period_summary());
             outbox.push_command(ExecutionCommand::Execute {
                 batch,
                 is_checkpoint,
@@ -379,25 +383,33 @@ impl BatchPipeline {
         }
     }
 
-    /// Returns whether a checkpoint follows `batch`. All replicas decide alike, because a snapshot
-    /// is always at a checkpoint, or before the first one.
-    fn record_period_end(&mut self, batch: BatchId) -> bool {
+    /// Returns whether a checkpoint follows `batch`. All replicas decide alike, because only batches
+    /// count, and a snapshot is always at a checkpoint, or before the first one.
+    fn record_period_end(&mut self, batch: BatchId, summary: Option<&PeriodSummary>) -> bool {
         self.has_key_command |=
             (self.pending_changes.iter()).any(|change| change.last_height == batch.height);
         if !is_period_end(batch.tick) {
             return false;
         }
-        let get_interval =
-            |batch: BatchId| batch.time_ms / self.checkpoint_interval.get_agreed_ms();
+        if let Some(summary) = summary {
+            self.set_byte_count += u64::from(summary.set_size_kib) << 10;
+            if summary.checkpoint_interval_ms > 0 {
+                self.checkpoint_interval_ms = summary.checkpoint_interval_ms.into();
+            }
+        }
+        let get_interval = |batch: BatchId| batch.time_ms / self.checkpoint_interval_ms;
         let (interval, last_interval) = (get_interval(batch), get_interval(self.last_checkpoint));
         let tick_count = batch.tick.saturating_sub(self.last_checkpoint.tick);
         let device_count = self.identity.cluster.roster.device_count();
         let is_stalled =
             std::mem::replace(&mut self.period_time_ms, batch.time_ms) == batch.time_ms;
         // Faulty replicas can move batch time back and forth between the clocks of correct ones.
-        let is_checkpoint = interval > last_interval
+        let has_interval_ended = interval > last_interval
             || (interval < last_interval
-                && tick_count * NOMINAL_TICK_MS >= self.checkpoint_interval.get_agreed_ms())
+                && tick_count * NOMINAL_TICK_MS >= self.checkpoint_interval_ms);
+        // A stalled period states no interval, and a restarted replica does not know the last one.
+        let is_checkpoint = (has_interval_ended && !is_stalled)
+            || self.set_byte_count >= self.limits.max_log_bytes as u64 / 2
             || tick_count >= MAX_CHECKPOINT_TICKS
             || (is_stalled && tick_count >= MAX_STALLED_CHECKPOINT_TICKS)
             || self.dispatched_input_count >= MIN_CHECKPOINT_INPUT_COUNT.max(device_count.into())
@@ -411,6 +423,7 @@ impl BatchPipeline {
     fn record_checkpoint(&mut self, batch: BatchId) {
         (self.last_checkpoint, self.period_time_ms) = (batch, batch.time_ms);
         self.dispatched_input_count = 0;
+        self.set_byte_count = 0;
         self.has_key_command = false;
     }
 
@@ -498,11 +511,12 @@ mod tests {
         let outbox = &mut Outbox::new(identity.replica);
         let mut pipeline = BatchPipeline::new(identity, &settings, vec![], None, outbox);
         let is_checkpoint = |offset: &u64| {
-            pipeline.record_period_end(BatchId {
+            let batch = BatchId {
                 tick: FIRST_TICK + offset,
                 time_ms: get_time_ms(*offset),
                 ..BatchId::default()
-            })
+            };
+            pipeline.record_period_end(batch, None)
         };
         let offsets = (PERIOD_TICKS..10_000).step_by(PERIOD_TICKS as usize);
         offsets.filter(is_checkpoint).collect()

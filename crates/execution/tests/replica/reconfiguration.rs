@@ -212,8 +212,8 @@ impl Fixture {
         let mut signatures = self.sign_answer(answer, &[&[1, 2], signers].concat());
         (signatures.proofs[..2].iter_mut()).for_each(|proof| proof.signature.0[0] ^= 1);
         self.execute_statements(OwnerStatements {
-            clocks: None,
             link_signatures: Some(signatures.into()),
+            ..OwnerStatements::default()
         });
         self.send_command(0, &ClusterCommand::ShowConfiguration)
     }
@@ -649,7 +649,7 @@ fn a_proposal_expires_by_the_owners_clocks_although_logical_time_stands_still() 
             };
             fixture.execute_statements(OwnerStatements {
                 clocks: Some(clocks.into()),
-                link_signatures: None,
+                ..OwnerStatements::default()
             });
             let sequence = fixture.take_sequence(device);
             let mut input = create_input(device, sequence, InputKind::Command, &payload);

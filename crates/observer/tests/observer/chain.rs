@@ -271,8 +271,8 @@ impl Chain {
             }
             if let Some((_, signatures)) = self.publication.clone().filter(|it| it.0 == height) {
                 batch = batch.with_statements(OwnerStatements {
-                    clocks: None,
                     link_signatures: Some(signatures.into()),
+                    ..OwnerStatements::default()
                 });
             }
             state.execute_batch(&batch).unwrap();

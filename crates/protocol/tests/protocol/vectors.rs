@@ -5,7 +5,7 @@ use crate::fixtures::*;
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{
     Batch, BatchVersion, DeviceClass, DeviceId, Digest, Input, InputHeader, InputKind, OwnerClocks,
-    OwnerStatements, ReplicaMask, SignatureDomain, SnapshotImage, Statement,
+    OwnerStatements, PeriodSummary, ReplicaMask, SignatureDomain, SnapshotImage, Statement,
 };
 
 fn decode_fields(text: &str) -> Vec<u8> {
@@ -99,7 +99,20 @@ fn batch_encoding_and_digest() {
         ),
         batch.clone().with_statements(OwnerStatements {
             clocks: Some(clocks.into()),
+            ..OwnerStatements::default()
+        })
+    );
+    assert_eq!(
+        decode_batch(
+            "010000f0 0500000000000000 0600000000000000 02 02 0900000000000000 02 401f 07000000 00"
+        ),
+        batch.clone().with_statements(OwnerStatements {
+            clocks: Some(clocks.into()),
             link_signatures: None,
+            period: Some(Box::new(PeriodSummary {
+                checkpoint_interval_ms: 8_000,
+                set_size_kib: 7,
+            })),
         })
     );
     assert_eq!(

@@ -51,6 +51,21 @@ fn padding_without_checkpoint_votes_stops_at_the_log_limit_until_the_fifth_repli
     finish_with_five(cluster, outage, 2_000);
 }
 
+/// The padding of one checkpoint interval would fill the log 20 times.
+#[test]
+fn padding_within_a_long_checkpoint_interval_keeps_the_log_within_its_reserve() {
+    let mut config = create_config_with_checkpoints(60_000);
+    config.settings.max_log_bytes = Some(MAX_LOG_BYTES);
+    let mut cluster = Cluster::start(config);
+    cluster.begin_attack(&[X, Y], PeerFault::Padding(PADDING));
+    for _ in 0..80 {
+        cluster.run_for_ms(100);
+        let used = cluster.simulation.measure_disk_use(B);
+        assert!(used.log_bytes <= MAX_LOG_BYTES * 3 / 2, "{used:?}");
+    }
+    cluster.finish();
+}
+
 #[test]
 fn restarts_do_not_raise_the_log_limit() {
     let (mut cluster, outage) = fill_logs(PADDING);
