@@ -8,7 +8,7 @@
 //!   once outside the budgets.
 //! - **Repairs:** 4 bytes per device per second, and at least 2 MiB/s
 //! - **Batches and snapshots:** 16 bytes per device per second, and at least 2 MiB/s. They may peak
-//!   at 6 times that, up to `serving_bytes_per_s`.
+//!   at 6 times that, up to `serving_bytes_per_s`. A large snapshot counts as more devices.
 //! - **Abstentions:** After its return, they start up to 128 ticks early, and 8 a second on average.
 //! - **Other signatures:** 500 a second
 //! - **A message that no correct replica sends:** The peer is ignored for 100 ms.
@@ -42,6 +42,8 @@ const RECENT_SAMPLE_COUNT: usize = 4;
 const SKIPPED_TICKS_PER_S: u64 = 8;
 /// Batches and snapshots. Each device yields about 4 bytes of batches a second.
 const BULK_BYTES_PER_DEVICE_PER_S: u64 = 16;
+/// A snapshot counts as one device per this many bytes, if that is more than the roster has.
+const SNAPSHOT_BYTES_PER_DEVICE: u64 = 48;
 /// A snapshot of 48 bytes per device then takes a twelfth of a second from 6 peers.
 const PEAK_RATE_FACTOR: u64 = 6;
 /// Repairs of ticks. Each device yields about 2 bytes a second in one owner's sets.
@@ -49,6 +51,27 @@ const REPAIR_BYTES_PER_DEVICE_PER_S: u64 = 4;
 const MIN_BYTES_PER_S: u64 = 2 << 20;
 /// The statements and short sets of a period and the open ticks, which a starting replica asks for at once.
 const MIN_REPAIR_BURST_BYTES: u64 = 512 << 10;
+
+#[derive(Debug)]
+struct BulkRates {
+    device_count: u64,
+    /// See [`Settings::serving_bytes_per_s`].
+    max_rate: u64,
+}
+
+impl BulkRates {
+    /// Returns the peak rate and the sustained rate, for a snapshot of `byte_count` bytes.
+    fn compute_rates(&self, byte_count: u64) -> [u64; 2] {
+        let device_count = self
+            .device_count
+            .max(byte_count / SNAPSHOT_BYTES_PER_DEVICE);
+        let sustained_rate = (device_count * BULK_BYTES_PER_DEVICE_PER_S).max(MIN_BYTES_PER_S);
+        [
+            (PEAK_RATE_FACTOR * sustained_rate).min(self.max_rate),
+            sustained_rate,
+        ]
+    }
+}
 
 #[derive(Debug)]
 pub(crate) struct Peer {
@@ -181,6 +204,7 @@ impl Peer {
 
 #[derive(Debug)]
 pub(crate) struct Peers {
+    bulk_rates: BulkRates,
     own: ReplicaId,
     peers: [Peer; REPLICA_COUNT],
 }
@@ -188,8 +212,11 @@ pub(crate) struct Peers {
 impl Peers {
     pub(crate) fn new(own: ReplicaId, settings: &Settings, roster: &DeviceRoster) -> Self {
         let scale_rate = |rate: u64| (u64::from(roster.device_count()) * rate).max(MIN_BYTES_PER_S);
-        let sustained_rate = scale_rate(BULK_BYTES_PER_DEVICE_PER_S);
-        let peak_rate = (PEAK_RATE_FACTOR * sustained_rate).min(settings.serving_bytes_per_s);
+        let bulk_rates = BulkRates {
+            device_count: roster.device_count().into(),
+            max_rate: settings.serving_bytes_per_s,
+        };
+        let [peak_rate, sustained_rate] = bulk_rates.compute_rates(0);
         let peak_set_rate = 4 * scale_rate(REPAIR_BYTES_PER_DEVICE_PER_S);
         let repair_rate = scale_rate(REPAIR_BYTES_PER_DEVICE_PER_S);
         let set_bytes = u64::from(roster.device_count()) * REPAIR_BYTES_PER_DEVICE_PER_S;
@@ -223,7 +250,19 @@ impl Peers {
                 TokenBucket::new(sustained_rate, 8 * SECOND),
             ],
         });
-        Self { own, peers }
+        Self {
+            own,
+            peers,
+            bulk_rates,
+        }
+    }
+
+    /// Sets the rates at which `peer` may fetch to those for a snapshot of `byte_count` bytes.
+    pub(crate) fn scale_bulk_rates(&mut self, peer: ReplicaId, byte_count: u64) {
+        let rates = self.bulk_rates.compute_rates(byte_count);
+        for (budget, rate) in self[peer].bulk_budgets.iter_mut().zip(rates) {
+            budget.set_rate(rate);
+        }
     }
 
     pub(crate) fn iter_ids(&self) -> impl Iterator<Item = ReplicaId> + use<> {

@@ -19,6 +19,11 @@ impl TokenBucket {
         }
     }
 
+    /// Applies to the tokens that are spent from now on.
+    pub(crate) fn set_rate(&mut self, tokens_per_s: u64) {
+        self.tokens_per_s = tokens_per_s;
+    }
+
     pub(crate) fn has_tokens(&self, now: Micros) -> bool {
         self.refilled_at <= now + self.burst_duration
     }

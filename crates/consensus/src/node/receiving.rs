@@ -498,6 +498,11 @@ impl Node {
     /// Answers a peer within its budget. Above it, a request for a chunk gets an empty response, so
     /// that the peer asks another at once.
     fn answer_request(&mut self, now: Micros, sender: ReplicaId, request: &Request) {
+        if let Request::Chunk { root, .. } = request
+            && let Some(image) = self.pipeline.checkpoints.find_image(root)
+        {
+            (self.peers).scale_bulk_rates(sender, image.checkpoint.byte_count);
+        }
         let peer = &mut self.peers[sender];
         let budgets = match request {
             Request::FinalBatches { .. } => return,

@@ -19,7 +19,11 @@ struct Server {
 
 impl Server {
     fn start(settings: Settings) -> Self {
-        let image = SnapshotImage::new(BatchId::default(), vec![0; CHUNK_BYTES]);
+        Self::start_with_snapshot(settings, CHUNK_BYTES)
+    }
+
+    fn start_with_snapshot(settings: Settings, byte_count: usize) -> Self {
+        let image = SnapshotImage::new(BatchId::default(), vec![0; byte_count]);
         let root = image.checkpoint.root;
         let start = StartState {
             upgrade: Default::default(),
@@ -82,6 +86,16 @@ fn a_peer_draws_the_peak_rate_until_the_burst_is_spent_and_then_the_sustained_ra
     // With the first second, that is the burst of 16 MiB and 4 s at 2 MiB/s.
     server.assert_served(SECOND..4 * SECOND, 11.75);
     server.assert_served(4 * SECOND..8 * SECOND, 8.0);
+}
+
+/// Restrictions, changes and added devices enlarge the state beyond what the initial roster suggests.
+#[test]
+fn the_rates_follow_a_large_snapshot_up_to_serving_bytes_per_s() {
+    let mut server = Server::start_with_snapshot(Settings::default(), 24 << 20);
+    server.assert_served(0..2 * SECOND, 64.65);
+    // With those 2 s, that is the burst of 64 MiB and 4 s at 8 MiB/s.
+    server.assert_served(2 * SECOND..4 * SECOND, 31.35);
+    server.assert_served(4 * SECOND..6 * SECOND, 16.0);
 }
 
 #[test]
