@@ -32,6 +32,8 @@ pub fn export_snapshot(
 }
 
 /// An image ends with its snapshot, to which version 5 adds fields that start empty.
+/// Unlike `CurrentState::upgrade_rules`, it marks no train of a recovered state as unconfirmed. That
+/// suits a trial, the only step in which this release calls it.
 fn convert_to_version_5(image: &SnapshotImage) -> SnapshotImage {
     let (empty, mut earlier_fields) = (Snapshot::default(), Vec::new());
     RulesVersion::V4.encode_snapshot(&empty, &mut earlier_fields);

@@ -12,7 +12,7 @@ use crate::watcher::{Context, Watcher, WatcherGuard};
 use crate::{ExecutionError, Implementation};
 use std::panic::resume_unwind;
 use std::sync::Arc;
-use vumara_authority::{Authority, Configuration, Layout, SafetyMonitor, Ticket};
+use vumara_authority::{Authority, Configuration, Layout, SafetyMonitor, Ticket, TrainId};
 use vumara_change::Configurations;
 use vumara_protocol::{Batch, BatchId, Cluster, DeviceId, DeviceRoster, LayoutTag, SnapshotImage};
 
@@ -144,7 +144,13 @@ impl CurrentState {
     /// Continues under the current rules. It takes linear time, unless they run already.
     pub(super) fn upgrade_rules(&mut self) -> Result<(), ExecutionError> {
         if self.version < RulesVersion::CURRENT {
-            let snapshot = self.authority.export_snapshot();
+            let mut snapshot = self.authority.export_snapshot();
+            // Version 4 records neither whether a recovery has lost answers, nor who has sent a request since.
+            if snapshot.next_serial.epoch > 0 {
+                let trains = (0..).map(TrainId).zip(&snapshot.trains);
+                let registered = trains.filter(|(_, record)| !record.path.is_empty());
+                snapshot.unconfirmed_trains = registered.map(|(train, _)| train).collect();
+            }
             (snapshot.validate(&self.configuration))
                 .map_err(|error| ExecutionError::InvalidSnapshot(error.to_string()))?;
             self.version = RulesVersion::CURRENT;

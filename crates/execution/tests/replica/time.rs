@@ -795,3 +795,34 @@ fn version_4_ignores_later_inputs_and_converts_like_an_export() {
     assert_eq!(create_image(&machine).bytes, exported.bytes);
     assert_eq!(count_answers(&mut machine), 2);
 }
+
+#[test]
+fn registered_train_of_a_recovered_version_4_state_is_unconfirmed_until_its_next_request() {
+    use vumara_migration::version_4::encode_snapshot;
+    for epoch in [0, 1] {
+        let mut machine = Machine::start_with(V4);
+        let image = machine.state.begin_checkpoint().unwrap().run().unwrap();
+        let (mut snapshot, mut encoded) = (machine.state.export_snapshot().unwrap(), Vec::new());
+        encode_snapshot(&snapshot, &mut encoded);
+        let mut bytes = image.bytes.strip_suffix(&encoded[..]).unwrap().to_vec();
+        snapshot.next_serial.epoch = epoch;
+        encode_snapshot(&snapshot, &mut bytes);
+        let image = vumara_protocol::SnapshotImage::new(image.checkpoint.batch, bytes);
+        let (cluster, configuration) = (
+            &machine.deployment.cluster,
+            &machine.deployment.configuration,
+        );
+        machine.state =
+            StateMachine::restore(cluster, configuration, &get_tables(), &image).unwrap();
+
+        machine.version = V5;
+        machine.execute_steps(1);
+        let list_trains = |it: &Machine| it.state.export_snapshot().unwrap().unconfirmed_trains;
+        assert_eq!(
+            list_trains(&machine),
+            Vec::from_iter((epoch > 0).then_some(TrainId(0)))
+        );
+        let _: TrainReply = machine.exchange_input(&create_move(TRAINS[0], 0, &[0]), 1);
+        assert_eq!(list_trains(&machine), []);
+    }
+}
