@@ -71,6 +71,10 @@ impl Selection {
         )
     }
 
+    pub fn get_names(&self) -> &[String] {
+        &self.names
+    }
+
     pub fn has_routes(&self) -> bool {
         !self.route.is_empty()
     }

@@ -10,6 +10,7 @@ use vumara_launcher::PortReservations;
 use vumara_layout::{AreaId, Layout};
 use vumara_server::initialize_cluster;
 
+use crate::console::Console;
 use crate::network::{RunningNetwork, create_line, create_options, divide_blocks};
 use crate::support::{TIMEOUT, run_vumara, wait_until};
 use crate::train::{Train, run_to_ends};
@@ -201,4 +202,42 @@ fn client_with_older_files_follows_each_chain_and_stores_its_links() {
     network.kill_area(1);
     let client = NetworkTrainClient::connect(&config, keys, TIMEOUT).unwrap();
     assert_eq!(client.get_link(AreaId(1)).unwrap().amendment.number, 1);
+}
+
+#[test]
+fn stop_is_incomplete_if_its_name_has_moved_to_another_area() {
+    let network = RunningNetwork::start(&create_line(&[0, 0, 1, 1]), 1);
+    let directory = network.directory.path();
+    (network.has_retired_block).store(true, std::sync::atomic::Ordering::SeqCst);
+    let rename_block = |area: u32, name: &str, new_name: &str| {
+        let line = format!("change export-layout --cluster area-{area} --output {area}.json");
+        run_command(&network, &line);
+        let path = directory.join(format!("{area}.json"));
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(
+            path,
+            text.replace(&format!("{name:?}"), &format!("{new_name:?}")),
+        )
+        .unwrap();
+        let successors = format!("replaced.{name} = [{new_name:?}]");
+        fs::write(directory.join("successors.toml"), successors).unwrap();
+        Console(&network, area, 0).run_text(&format!("close {name}"), 0);
+        let options = format!("--layout {area}.json --successors successors.toml");
+        apply_change(&network, area, &options, "");
+    };
+    let west = Console(&network, 0, 0);
+    let run_outdated_console = |line: &str, expected_code: i32| {
+        for area in 0..2 {
+            _ = fs::remove_file(directory.join(format!("area-{area}/changes.bin")));
+        }
+        west.run_text(line, expected_code)
+    };
+    rename_block(0, "B0", "West");
+    run_outdated_console("stop B0", 0);
+    rename_block(1, "B3", "B0");
+    for line in ["stop B0 B2", "stop B0"] {
+        let text = run_outdated_console(line, 3);
+        assert!(text.contains("\"B0\" is a block of area-1"), "{text}");
+    }
+    west.run_json("stop B0", 0, "not_concerned applied");
 }

@@ -14,7 +14,7 @@ use crate::console::Status;
 use crate::dispatch::action::{Action, DeviceArgument, Plan};
 use crate::dispatch::configuration::KnownConfiguration;
 use crate::dispatch::execution::Execution;
-use crate::dispatch::selection::Selection;
+use crate::dispatch::selection::{Selection, find_block};
 use crate::dispatch::serials::SerialObject;
 use crate::dispatch::session::Session;
 
@@ -74,6 +74,28 @@ impl<'a> AreaTask<'a> {
                 self.report.entry.name
             )
         }))
+    }
+
+    /// Returns whether the newest loaded layout has a live block with `name`.
+    pub fn has_block(&self, name: &str) -> bool {
+        let layout = self
+            .files
+            .known
+            .as_ref()
+            .ok()
+            .and_then(|it| it.get_layout());
+        layout.is_some_and(|it| find_block(it, name).is_ok())
+    }
+
+    /// Loads the area's current layout. Without keys, it fails unless the stored one is current.
+    pub fn update_layout(&mut self, order: &NetworkOrder<'_>) -> Result<()> {
+        if let (false, Ok(known)) = (self.report.has_keys, &self.files.known) {
+            let is_current = is_layout_current(known.get_config(), LAYOUT_CHECK_TIMEOUT)?;
+            anyhow::ensure!(is_current, "its stored layout is outdated");
+            return Ok(());
+        }
+        let AreaConsole { session, known, .. } = self.open_console(order)?;
+        known.update_layout(&mut session.console).map(drop)
     }
 
     pub fn into_report(mut self) -> AreaReport<'a> {

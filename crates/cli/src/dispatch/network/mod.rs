@@ -7,6 +7,7 @@ mod area;
 mod borders;
 mod files;
 mod lift;
+mod moved_names;
 mod replacement;
 mod report;
 mod resolution;
@@ -26,6 +27,7 @@ use vumara_service::raise_open_file_limit;
 
 use self::area::{AreaSelection, AreaTask};
 use self::files::{AreaFiles, load_areas};
+use self::moved_names::StoredNames;
 use self::report::AreaReport;
 use self::resolution::Resolution;
 use self::summary::{Summary, is_confined};
@@ -99,6 +101,7 @@ pub fn run(
             print_text(report.format_new_text());
         }
     };
+    let stored_names = StoredNames::read(&order.action, &tasks);
     let lift_refusal = execute_order(&order, &mut tasks, &mut print_report)?;
     let route_warnings = match order.action {
         Action::Stop(_) | Action::Close(_) | Action::LimitSpeed { .. } => Vec::from_iter(
@@ -108,6 +111,7 @@ pub fn run(
         ),
         _ => Vec::new(),
     };
+    let name_warnings = stored_names.describe_moved_names(&order, &mut tasks);
     let mut reports = Vec::from_iter(tasks.into_iter().map(AreaTask::into_report));
     reports.iter_mut().for_each(print_report);
     if let Some(index) = order.resolution.find_unmatched_index() {
@@ -120,7 +124,7 @@ pub fn run(
     }
     let mut summary = Summary::new(listing, arguments, &order.action, &mut reports);
     summary.lines.extend(lift_refusal);
-    for warning in route_warnings {
+    for warning in route_warnings.into_iter().chain(name_warnings) {
         summary.status = summary.status.max(Status::Refused);
         summary.lines.push(warning);
     }
