@@ -602,3 +602,35 @@ fn a_closure_that_2_reverted_disks_hide_is_reported_as_possibly_lost() {
         "{output:?}"
     );
 }
+
+#[test]
+fn a_certificate_of_a_lost_batch_is_marked() {
+    let mut cluster = LocalCluster::start();
+    let root = cluster.directory.0.clone();
+    let read_json = |line: &str| -> serde_json::Value {
+        let output = run_vumara(&root, line.split(' '));
+        assert!(output.status.success(), "{output:?}");
+        serde_json::from_slice(&output.stdout).unwrap()
+    };
+    let save_certificate = |name: &str| {
+        let options = format!("--timeout-s=60 --json --certificate={name}");
+        read_json(&format!("dispatch --cluster=. {options} stop-all"))
+    };
+    let observer = cluster.start_observer();
+    let kept = save_certificate("kept.json");
+    cluster.wait_for_audit_height(kept["results"][0]["height"].as_u64().unwrap());
+    drop(observer);
+    save_certificate("lost.json");
+    kill_replicas(&mut cluster);
+    let options = ["--audit-log=audit", "--accept-data-loss"];
+    install_next_epoch_with_options(&mut cluster, &[], &options);
+    cluster.start_replicas(0..7);
+    let _observer = cluster.start_observer();
+    cluster.wait_for_audit_height(cluster.config.genesis.batch.height + 1);
+
+    let command = "audit verify-certificate --cluster=before-epoch-1 --log=audit --epoch=0";
+    for (name, expected) in [("kept.json", None), ("lost.json", Some(true))] {
+        let description = read_json(&format!("{command} {name}"));
+        assert_eq!(description["is_lost"].as_bool(), expected, "{description}");
+    }
+}

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use vumara_authority::{BlockId, TrainId};
 use vumara_config::{ClusterConfig, Visibility, read_text};
 use vumara_observer::audit::{
-    AuditLog, EventFilter, FeedChange, FeedLine, Interval, Step, describe_answer,
+    AuditLog, EventFilter, FeedChange, FeedLine, Interval, Step, describe_answer, find_kept_height,
 };
 use vumara_observer::{add_stored_changes, list_epochs, parse_time};
 use vumara_protocol::AnswerCertificate;
@@ -21,7 +21,7 @@ use crate::arguments::ClusterArgument;
 use crate::diagnostic::get_stdout;
 use epochs::{
     EpochArguments, count_unverified_segments, describe_absent_epoch, describe_later_epoch,
-    select_epoch, warn_of_loss,
+    describe_loss, select_epoch, warn_of_loss,
 };
 use network::{AreaLogs, InArea, check_coverages};
 use output::{wait_for_closed_output, write_holder, write_json, write_summary};
@@ -43,7 +43,7 @@ pub enum Arguments {
     VerifyCertificate {
         #[command(flatten)]
         cluster: ClusterArgument,
-        /// An audit log's directory, for the key replacements that its observer has stored [default: audit, beside the cluster file]
+        /// An audit log's directory, for the key replacements and recoveries that its observer has stored [default: audit, beside the cluster file]
         #[arg(long, value_name = "PATH")]
         log: Option<PathBuf>,
         /// The epoch of the certificates [default: the newest]
@@ -229,10 +229,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
                     .map(|it| it.join(area.as_deref().unwrap_or_default()));
                 let log = log.unwrap_or_else(|| config.path.with_file_name("audit"));
                 let configs = list_epochs(&config, &log)?;
-                Ok((
-                    area,
-                    add_stored_changes(select_epoch(&configs, epoch)?, &log)?,
-                ))
+                let config = add_stored_changes(select_epoch(&configs, epoch)?, &log)?;
+                Ok((area, find_kept_height(&config, &log)?, config))
             };
             let clusters: Vec<_> = clusters
                 .into_iter()
@@ -382,14 +380,14 @@ fn find_block(log: &mut AuditLog, name: &str) -> Result<BlockId> {
         .with_context(|| format!("--block={name:?} is not in the layout"))
 }
 
-/// `clusters` has each area with its name, or one cluster.
+/// `clusters` has each area with its name, or one cluster, and the last height that a recovery has kept.
 fn verify_certificates(
     output: &mut impl Write,
-    clusters: &[(Option<String>, ClusterConfig)],
+    clusters: &[(Option<String>, Option<u64>, ClusterConfig)],
     path: &Path,
 ) -> Result<()> {
     let text = &read_text(path, Visibility::Public).map_err(|it| anyhow!(it.message))?;
-    let chains = Vec::from_iter(clusters.iter().map(|(_, config)| config.to_chain()));
+    let chains = Vec::from_iter(clusters.iter().map(|(.., config)| config.to_chain()));
     for (index, certificate) in serde_json::Deserializer::from_str(text)
         .into_iter()
         .enumerate()
@@ -397,7 +395,7 @@ fn verify_certificates(
         let certificate: AnswerCertificate = certificate?;
         let signer_index =
             (chains.iter()).position(|it| it.verify_certificate(&certificate).is_ok());
-        let ((area, config), chain) = (
+        let ((area, kept_height, config), chain) = (
             &clusters[signer_index.unwrap_or(0)],
             &chains[signer_index.unwrap_or(0)],
         );
@@ -406,6 +404,11 @@ fn verify_certificates(
             format!("the certificate at index={index} is not valid in {cluster:?} at configuration_number={} (a later key replacement needs a newer changes.bin, or --log, and an earlier epoch needs --epoch)", config.number())
         })?;
         let mut description = describe_answer(config, &certificate.answer)?;
+        if let Some(height) = kept_height.filter(|&it| certificate.answer.height > it) {
+            description["is_lost"] = true.into();
+            let loss = describe_loss(config.epoch, height + 1);
+            print_diagnostic!("warning: {loss}, including the certificate at index={index}");
+        }
         description["signers"] = certificate
             .proofs
             .iter()

@@ -135,6 +135,15 @@ impl ReplaySummary {
     }
 }
 
+/// Returns the greatest height of the epoch of `config` that recoveries can have kept, or `None` if
+/// neither the log at `directory`, which may be absent, nor the stored manifests show one.
+pub fn find_kept_height(config: &ClusterConfig, directory: &Path) -> Result<Option<u64>> {
+    let files = (directory.exists().then(|| list_segments(directory))).transpose()?;
+    let manifests = crate::epochs::list_later_manifests(config, directory);
+    let successors = Successors::read(&files.unwrap_or_default(), &manifests, config.epoch);
+    Ok(successors.find_kept_height(config.epoch, config.genesis.batch.height))
+}
+
 /// The segments of one epoch.
 pub struct AuditLog {
     path: PathBuf,
