@@ -224,8 +224,12 @@ fn a_saved_audit_log_is_only_extended() {
 
     // The log is lost, replaced by an earlier copy, or begun again with other segments.
     fs::rename(&log, root.join("whole-log")).unwrap();
-    expect_success(root, backup);
-    assert!(restore_files(root) == expected);
+    // The second time, it is a mount point without its volume.
+    for _ in 0..2 {
+        assert_refused(&run_line(root, backup), &["the audit log has no segment"]);
+        assert!(restore_files(root) == expected);
+        fs::create_dir_all(&log).unwrap();
+    }
     fs::rename(root.join("earlier-log"), &log).unwrap();
     assert_refused(
         &run_line(root, backup),

@@ -6,7 +6,7 @@ use std::fs;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use rand::seq::SliceRandom;
 use vumara_config::{ClusterConfig, read_published_changes, read_statements};
 use vumara_observer::log::{LabelRecord, SegmentFile, SegmentHeader, SegmentSpan, list_segments};
@@ -51,6 +51,12 @@ impl Update<'_> {
                 }
             }
             newest = files.pop();
+        }
+        if newest.is_none() && self.iter_segment_names().next().is_some() {
+            let error = anyhow!(
+                "the audit log has no segment, so the saved one is unchanged. Mount its volume, pass --log, or restore it"
+            );
+            self.report_source(directory, &error);
         }
         // Otherwise they belong to a log that has replaced a lost one.
         if last_saved_name.is_some() || self.iter_segment_names().next().is_none() {
