@@ -404,7 +404,8 @@ fn a_repeated_closure_checks_the_parts_that_were_already_imposed() {
     assert_output(&cluster, "lift 11", 0, "Applied");
     let expected = "Already imposed 10: closure of 4096 blocks, by dispatcher 0, serial 0.0, \
                     NOT YET IN FORCE: a train still holds one of its blocks at height ";
-    assert_output(&cluster, line, REFUSED, expected);
+    let text = assert_output(&cluster, line, REFUSED, expected);
+    assert!(!text.contains("Refused"), "{text}");
     let text = assert_output(&cluster, &format!("--json {line}"), REFUSED, "");
     let document: Value = serde_json::from_str(&text).unwrap();
     for (index, expected) in ["held", "unknown"].into_iter().enumerate() {

@@ -377,6 +377,18 @@ fn existing_clusters_prepare_borders_only_if_they_pair_up() {
 }
 
 #[test]
+fn area_of_a_new_partition_is_prepared_with_the_networks_cluster_ids() {
+    let directory = create_line_partition();
+    let path = directory.path();
+    run_command(path, "init --layout parts --output network").unwrap();
+    let options = "--layout parts/middle.layout.json --add-trains 1 --output again";
+    let neighbour = "--neighbour-layout west=parts/west.layout.json";
+    let command = format!("change prepare --cluster network/middle {options} {neighbour}");
+    let output = run_command(path, &command).unwrap();
+    assert!(!output.contains("border"), "{output}");
+}
+
+#[test]
 fn status_of_a_network_shows_a_dead_area_as_dead() {
     let mut network = RunningNetwork::start();
     let path = network.directory.path();

@@ -46,7 +46,7 @@ enum Action {
         network: network::Arguments,
     },
     /// Send a prepared change. It takes effect when a second dispatcher sends the same
-    #[command(after_help = EXIT_STATUS_HELP)]
+    #[command(after_help = format!("{EXIT_STATUS_HELP}\n\nIn a network, the status is also 1 if the change is applied, and the check after it fails."))]
     Confirm {
         /// The output of `prepare`
         file: PathBuf,

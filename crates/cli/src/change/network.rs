@@ -1,6 +1,6 @@
 //! Checks a prepared layout against the other areas of its network.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -45,6 +45,16 @@ impl Arguments {
             .then(|| NetworkConfig::load(&path))
             .transpose()?;
         Ok(config.filter(|it| it.find_cluster(cluster.cluster_id).is_some()))
+    }
+
+    /// Reads a layout of an area, which may be an output of `vumara layout partition`.
+    pub fn load_layout(&self, cluster: &ClusterConfig, path: &Path) -> Result<Layout> {
+        let layout = Layout::load(path)?;
+        let areas = self
+            .load_config(cluster)?
+            .into_iter()
+            .flat_map(|it| it.areas);
+        Ok(layout.replace_provisional_ids(&Vec::from_iter(areas.map(|it| it.cluster_id.0))))
     }
 
     /// Gives the files of the other areas their current layouts, if `change` has a layout. Fails
@@ -189,7 +199,7 @@ impl Arguments {
                 (network.find_area(name).filter(|&area| area != own_area)).with_context(|| {
                     format!("--neighbour-layout: {path} has no other area {name:?}")
                 })?;
-            network = network.with_layout(area, Arc::new(Layout::load(file)?));
+            network = network.with_layout(area, Arc::new(self.load_layout(cluster, file)?));
         }
         network.check().with_context(|| {
             format!("the layout does not fit {path}; if another area changes too, pass --neighbour-layout")

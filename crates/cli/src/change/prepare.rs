@@ -112,7 +112,7 @@ pub fn run(config: &ClusterConfig, arguments: Arguments) -> Result<()> {
     let unchanged = config.create_change(&layout, Default::default())?;
     let mut change = unchanged.clone();
     if let Some(path) = &arguments.layout {
-        let target = Layout::load(path)?;
+        let target = arguments.network.load_layout(config, path)?;
         (target.check_whole_lengths()).with_context(|| path.display().to_string())?;
         let mut current = Layout::clone(&layout);
         if let Some(path) = (arguments.origin_from.as_ref()).filter(|_| !layout.has_origin()) {

@@ -123,7 +123,7 @@ impl Report<'_> {
                 ids.len()
             )),
             (false, 0) if self.status == Status::Refused && part_count > 1 => lines.push(format!(
-                "All {part_count} restrictions of the area are imposed: the refused ones already were."
+                "All {part_count} restrictions of the area are imposed."
             )),
             _ if self.status != Status::Applied => return lines,
             _ => {}
@@ -165,7 +165,7 @@ impl Report<'_> {
                     receiver.0
                 )]
             }
-            _ if self.area.is_some() && self.progress.is_repetition(exchange) => Vec::from_iter(
+            _ if self.progress.is_repetition(exchange) => Vec::from_iter(
                 exchange
                     .earlier_closure
                     .is_none()

@@ -8,7 +8,7 @@
 //! Areas keep the order of their blocks, and their names, stations, curves, line speeds and
 //! switches. An area's `n`th border with a later area is named `NAME/OTHER/n`. The clusters do not
 //! exist yet, so area `i` has the provisional `cluster_id` `i`. `init` replaces it with a random
-//! one, also in the borders.
+//! one, also in the borders, and `change prepare` with that of the network's area `i`.
 
 mod assignment;
 mod bisection;
@@ -39,6 +39,20 @@ fn create_provisional_id(area: AreaId) -> [u8; 16] {
 }
 
 impl Layout {
+    /// Returns this area of a partition with `cluster_ids`, by area, in place of the provisional
+    /// identifiers in its borders. An identifier that is among `cluster_ids` stays.
+    pub fn replace_provisional_ids(mut self, cluster_ids: &[[u8; 16]]) -> Self {
+        let borders = self.borders.values_mut();
+        for border in borders.filter(|it| !cluster_ids.contains(&it.cluster_id)) {
+            let mut areas = (0..).map(AreaId).zip(cluster_ids);
+            if let Some((_, id)) = areas.find(|it| create_provisional_id(it.0) == border.cluster_id)
+            {
+                (border.cluster_id, self.digest) = (*id, Default::default());
+            }
+        }
+        self
+    }
+
     /// Divides the live blocks by `assignment`, which was made for this layout. Each area keeps the
     /// order of its blocks and all their data. The `n`th border of two areas is named `FIRST/SECOND/n`.
     pub fn partition(&self, assignment: &Assignment) -> Result<Partition, LayoutError> {
