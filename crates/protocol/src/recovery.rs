@@ -77,6 +77,11 @@ impl RecoveryStatement {
         }
     }
 
+    /// Returns the signature of `key`.
+    pub fn compute_signature(&self, key: &SigningKey) -> Signature {
+        key.sign_message(&self.encode_message())
+    }
+
     fn encode_message(&self) -> Vec<u8> {
         let domain = SignatureDomain::RecoveryStatement as u8;
         [&[domain][..], &self.compute_digest().0].concat()
@@ -104,9 +109,13 @@ impl From<RecoveryStatement> for SignedStatement {
 impl SignedStatement {
     /// Adds the signature of `key`, or replaces its earlier one.
     pub fn add_signature(&mut self, key: &SigningKey) {
-        let signature = key.sign_message(&self.statement.encode_message());
-        (self.signatures).retain(|(signer, _)| *signer != key.public_key());
-        self.signatures.push((key.public_key(), signature));
+        self.insert_signature(key.public_key(), self.statement.compute_signature(key));
+    }
+
+    /// Adds `signature` without verifying it, or replaces the earlier one of `public_key`.
+    pub fn insert_signature(&mut self, public_key: PublicKey, signature: Signature) {
+        self.signatures.retain(|(signer, _)| *signer != public_key);
+        self.signatures.push((public_key, signature));
     }
 
     /// Returns the bytes that frames and files carry.

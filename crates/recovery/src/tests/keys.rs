@@ -100,6 +100,31 @@ impl Fixture {
 }
 
 #[test]
+fn a_key_file_that_has_signed_its_replacement_holds_no_private_key() {
+    let fixture = Fixture::create();
+    let (config, key_files) = (&fixture.cluster.config, fixture.list_key_files("", &[0, 1]));
+    let read_seed = |path: &PathBuf| {
+        let text = fs::read_to_string(path).unwrap();
+        text.split_once("signing_seed = \"").unwrap().1[..64].to_owned()
+    };
+    let seeds = Vec::from_iter(key_files.iter().map(read_seed));
+    let log = StatementLog::load(config).unwrap().unwrap();
+    let draft_file = fixture.get_path("new/recovery.bin");
+    replace_recovery_keys(config, &log, &[], &fixture.get_path("new")).unwrap();
+    let draft = fs::read(&draft_file).unwrap();
+    // The second round repeats a signing whose output was lost.
+    for _ in 0..2 {
+        fs::write(&draft_file, &draft).unwrap();
+        sign_last_statement(&draft_file, &key_files).unwrap();
+        assert_eq!(fixture.follow_statements("new").keys.key_set, 1);
+        for (path, seed) in key_files.iter().zip(&seeds) {
+            let has_seed = fs::read_to_string(path).unwrap().contains(seed);
+            assert!(!has_seed, "{} can still sign a manifest", path.display());
+        }
+    }
+}
+
+#[test]
 fn a_manifest_is_signed_one_key_at_a_time_and_installed_only_with_two() {
     let fixture = Fixture::create();
     let options = fixture.create_options("a", 4, fixture.list_key_files("", &[2]));
