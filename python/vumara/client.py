@@ -33,6 +33,8 @@ MAX_POLL_TIMEOUT_S = 0.02
 # Fewer timeouts in a row delay no unchanged report, since a delay makes shorter waits time out.
 MIN_RENEWAL_TIMEOUT_COUNT = 3
 DEFAULT_TIMEOUT_S = 10.0
+MAX_IDLE_MS = 1_000
+"""After this time without an answer, a recovery may have ended the connections unnoticed."""
 QUERY_RETRY_INTERVAL_S = 0.2
 SESSION_WAIT_BUDGET_S = 1.0
 """The total time for which one client's calls of `add_sensor` wait for sessions."""
@@ -306,10 +308,10 @@ class Client:
                 self.poll(MAX_POLL_TIMEOUT_S)
 
     def _is_connected(self) -> bool:
-        return any(connection.is_ready for connection in self._connections)
+        return any(connection.is_verified for connection in self._connections)
 
     def _needs_reconnection(self, command: Command) -> bool:
-        """Return whether `command` should wait, since all connections of an idle client have ended.
+        """Return whether `command` should wait, since an idle client's connections may be dead.
 
         The client thereby adopts a recovery that preceded the call, which would abandon `command`.
         """
@@ -318,6 +320,10 @@ class Client:
         # The first poll reads a connection's last bytes, and the second its end.
         self.poll()
         self.poll()
+        now_ms, certified_ms = self._clock(), self._heights.certified_ms
+        is_idle = certified_ms is not None and now_ms >= certified_ms + MAX_IDLE_MS
+        for connection in self._connections:
+            connection.require_receipt(now_ms if is_idle else None)
         return not self._is_connected()
 
     def _close_retired_connections(self) -> None:

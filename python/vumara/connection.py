@@ -165,6 +165,7 @@ class Connection:
         self._transfers = transfers or Transfers()
         self._shortest_round_trip_ms = MAX_ROUND_TRIP_MS
         self._checked_ms: int | None = None
+        self._receipt_required_ms: int | None = None
         # The header of the newest command, and when it was last written.
         self._command_header, self._command_sent_ms = b"", 0
         # A connection was suspected during a long frame of that command. If the replica responds
@@ -185,6 +186,18 @@ class Connection:
     def receipt(self) -> Receipt | None:
         """The newest receipt of the ready connection."""
         return self._stream.receipt if self._stream and self.is_ready else None
+
+    @property
+    def is_verified(self) -> bool:
+        """Whether it is ready, and has answered a request since the last `require_receipt`."""
+        required_ms, receipt = self._receipt_required_ms, self.receipt
+        if required_ms is None:
+            return self.is_ready
+        return receipt is not None and receipt.requested_ms >= required_ms
+
+    def require_receipt(self, now_ms: int | None) -> None:
+        """Make `is_verified` need a receipt requested from `now_ms` on, or none for `None`."""
+        self._receipt_required_ms = now_ms
 
     @property
     def seal_name(self) -> tuple[int, int] | None:
@@ -352,6 +365,7 @@ class Connection:
                 self._request_receipt(stream, now_ms)
         elif stream.challenge and (
             now_ms >= stream.request_at_ms
+            or (self._receipt_required_ms is not None and not self.is_verified)
             or stream.unrequested_input_count >= MAX_UNREQUESTED_INPUT_COUNT
             or (unanswered_ms is not None and self._could_show_loss(stream, unanswered_ms, now_ms))
         ):

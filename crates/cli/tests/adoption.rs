@@ -1,5 +1,7 @@
 //! Devices, consoles and observers that keep the files of epoch 0 through recoveries of real processes.
 
+#[path = "adoption/relay.rs"]
+mod relay;
 mod support;
 #[path = "adoption/switches.rs"]
 mod switches;
@@ -316,6 +318,28 @@ fn running_programs_continue_after_3_replicas_are_replaced_at_other_addresses() 
     let mut lines = BufReader::new(feed).lines().map(Result::unwrap);
     let first = lines.find(|line| line.contains(r#""epoch":1"#)).unwrap();
     assert!(first.contains(r#""kind":"reset""#), "{first}");
+}
+
+#[test]
+fn an_idle_console_whose_connections_are_silent_sends_its_command_to_the_new_epoch() {
+    let (mut cluster, mut ports) = (start_cluster(), PortReservations::default());
+    let machine = Machine::install(&cluster, "console");
+    let mut service = ServiceConfig::from(&machine.load_config());
+    let relays = service.addresses.map(relay::Relay::start);
+    service.addresses = relays.each_ref().map(|it| it.address);
+    let keys = machine.read_keys(machine.0.get_dispatcher_key_file(0));
+    let mut console = DispatcherClient::connect(&service, keys[0].clone(), TIMEOUT).unwrap();
+    let command = Command::WithdrawOnSight { train: TrainId(0) };
+    let expected = console.send_command(&command, TIMEOUT).unwrap().reply;
+
+    kill_replicas(&mut cluster, 0..3);
+    recover_cluster(&mut cluster, &[3, 4, 5, 6], &format_moves(&mut ports, 0..3));
+    thread::sleep(Duration::from_secs(1));
+    assert_eq!(
+        console.send_command(&command, TIMEOUT).unwrap().reply,
+        expected
+    );
+    assert_eq!(console.get_epoch(), 1);
 }
 
 #[test]

@@ -8,12 +8,25 @@ use vumara_authority::{
 use vumara_change::{ClusterCommand, ClusterReply, Link};
 use vumara_protocol::{DeviceKeys, SignedStatement};
 
+use crate::timing::SWEEP_INTERVAL_US;
 use crate::{DeviceHandle, DispatcherHandle, Micros, SessionStatus, Ticket, read_monotonic_us};
 
 use super::{Certified, ClientError, Driver, ServiceConfig, compute_deadline};
 
 /// The time between the queries of a dispatcher whose client is warming up.
 const QUERY_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// After this time without an answer, a recovery may have ended the connections unnoticed.
+const MAX_IDLE_US: Micros = 1_000_000;
+
+/// Returns whether a call sends `command` again if a recovery abandons it.
+fn is_repeated_after_recovery(command: &Command) -> bool {
+    command.is_query()
+        || matches!(
+            command,
+            Command::Impose { .. } | Command::ImposeWithReason { .. }
+        )
+}
 
 /// Returns whether `reply` answers a query, and might differ if more reports were provably fresh.
 fn may_lack_reports(reply: &CommandReply) -> bool {
@@ -100,7 +113,8 @@ impl DispatcherClient {
         command: &Command,
         timeout: Duration,
     ) -> Result<Certified<CommandReply>, ClientError> {
-        let (ticket, deadline) = self.queue_command(command, timeout)?;
+        let (ticket, deadline) =
+            self.queue_command(command, is_repeated_after_recovery(command), timeout)?;
         self.early_query = None;
         self.complete_command(command, ticket, deadline, timeout)
     }
@@ -210,11 +224,13 @@ impl DispatcherClient {
         }
     }
 
-    /// An idle client first replaces the connections that have ended. It thereby adopts a recovery that
-    /// preceded this call, which would otherwise abandon `command`. Returns the ticket, and the end of `timeout`.
+    /// An idle client first replaces the connections that have ended, and unless `is_repeatable` those that are
+    /// silent. It thereby adopts a recovery that preceded this call, which would otherwise abandon `command`.
+    /// Returns the ticket, and the end of `timeout`.
     fn queue_command(
         &mut self,
         command: &impl Encoding,
+        is_repeatable: bool,
         timeout: Duration,
     ) -> Result<(Ticket, Micros), ClientError> {
         let (called_us, driver) = (read_monotonic_us(), &mut self.driver);
@@ -222,8 +238,17 @@ impl DispatcherClient {
         if !driver.client.has_pending_command(self.dispatcher) {
             // The first round reads a connection's last bytes, and the second its end.
             (0..2).try_for_each(|_| driver.run_once(0))?;
-            while driver.count_connected_replicas() == 0 && read_monotonic_us() < deadline {
-                driver.run_once(deadline)?;
+            let certified_us = driver.client.get_heights().get_newest_certified_time();
+            let needs_receipt = !is_repeatable && called_us >= certified_us + MAX_IDLE_US;
+            let is_connected = |driver: &mut Driver| match needs_receipt {
+                true => {
+                    (driver.client).verify_connections(read_monotonic_us(), driver.group, called_us)
+                }
+                false => driver.count_connected_replicas() > 0,
+            };
+            while !is_connected(driver) && read_monotonic_us() < deadline {
+                // A request for a receipt can become due without an event.
+                driver.run_once(deadline.min(read_monotonic_us() + SWEEP_INTERVAL_US))?;
             }
         }
         let now = read_monotonic_us();
@@ -239,7 +264,8 @@ impl DispatcherClient {
         timeout: Duration,
     ) -> Result<Certified<CommandReply>, ClientError> {
         let send = |console: &mut Self| {
-            let (ticket, deadline) = console.queue_command(command, timeout)?;
+            let (ticket, deadline) =
+                console.queue_command(command, is_repeated_after_recovery(command), timeout)?;
             let (now, client) = (read_monotonic_us(), &console.driver.client);
             let is_early_query =
                 client.is_warming_up(now) && now < called_us + client.get_heights().span_us;
@@ -278,7 +304,7 @@ impl DispatcherClient {
         command: &ClusterCommand,
         timeout: Duration,
     ) -> Result<Certified<ClusterReply>, ClientError> {
-        let (ticket, deadline) = self.queue_command(command, timeout)?;
+        let (ticket, deadline) = self.queue_command(command, false, timeout)?;
         self.driver.wait_for_reply(ticket, deadline, timeout)
     }
 

@@ -11,7 +11,7 @@ use vumara_protocol::{Cluster, ReplicaId, SignedStatement, StatementError, get_l
 use super::Client;
 use crate::heights::CertifiedHeights;
 use crate::voter::SignatureChecker;
-use crate::{ConnectionError, ConnectionId, Event, Micros};
+use crate::{ConnectionError, ConnectionId, Event, GroupId, Micros};
 
 impl Client {
     /// Returns the manifests and replacements of recovery keys that the client has adopted, oldest first.
@@ -38,6 +38,22 @@ impl Client {
     /// States that the client's layout is one of its cluster file or of a verified link.
     pub(crate) fn confirm_layout(&mut self) {
         self.outbox.layout.is_verified = true;
+    }
+
+    /// Returns whether a replica of the client's epoch has answered a request of `group` from `since_us` or
+    /// later, and otherwise asks. Silent connections are replaced, which reveals a later epoch.
+    pub(crate) fn verify_connections(
+        &mut self,
+        now: Micros,
+        group: GroupId,
+        since_us: Micros,
+    ) -> bool {
+        let connections = &mut self.outbox.connections;
+        let has_receipt = connections.has_receipt(group, since_us);
+        if !has_receipt {
+            connections.request_receipts(now, group);
+        }
+        has_receipt
     }
 
     /// Asks for the next statement. The replica responds once there is one.

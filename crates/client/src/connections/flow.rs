@@ -50,6 +50,8 @@ pub(super) struct Flow {
     /// When the newest request was written, and [`Stalls::total_us`] at `awaited_us`.
     requested_us: Micros,
     stalled_at_request_us: Micros,
+    /// When the request of the newest receipt was written.
+    pub(super) confirmed_us: Micros,
     /// The inputs since the newest request.
     input_count: usize,
     /// The shortest round trip since the path was last found to be longer.
@@ -138,6 +140,7 @@ impl Flow {
     ) -> Option<Micros> {
         let sent_us = receipt.timestamp;
         (self.awaited_us).take_if(|since_us| (*since_us..=self.requested_us).contains(&sent_us))?;
+        self.confirmed_us = sent_us;
         let round_trip_us = self.compute_wait(now, sent_us, stalls);
         self.path_us = self.path_us.min(now - sent_us);
         self.phase = match (self.phase, self.is_late(round_trip_us)) {

@@ -91,6 +91,13 @@ impl Connections {
         }
     }
 
+    /// Returns whether a usable connection of `group` has answered a request from `since_us` or later.
+    pub(crate) fn has_receipt(&self, group: GroupId, since_us: Micros) -> bool {
+        let channels = self.groups[group.0 as usize].channels.iter();
+        (channels.filter_map(|it| it.get_usable_stream()))
+            .any(|it| it.flow.confirmed_us >= since_us)
+    }
+
     /// Needs no seal: whoever can forge a receipt can also drop the connection's frames.
     pub(crate) fn record_receipt(
         &mut self,
