@@ -161,6 +161,44 @@ fn an_observers_key_with_a_changed_digit_is_refused_but_another_key_is_saved() {
     expect_success(root, backup);
 }
 
+#[test]
+fn a_first_backup_of_a_damaged_observer_key_does_not_block_the_intact_one() {
+    let cluster = LocalCluster::start();
+    let root = &cluster.directory.0;
+    let path = root.join("observer.key");
+    let text = fs::read_to_string(&path).unwrap();
+    let find_value = |name: &str| {
+        let index = text.find(name).unwrap();
+        index + text[index..].find('"').unwrap() + 1
+    };
+    for (index, is_verifiable) in [
+        (find_value("keys = ["), true),
+        (text.find("observer = ").unwrap() + 11, true),
+        (find_value("wrapping_key"), false),
+    ] {
+        let mut damaged = text.clone().into_bytes();
+        damaged[index] = if damaged[index] == b'1' { b'2' } else { b'1' };
+        let save_key = |bytes: &[u8]| {
+            fs::write(&path, bytes).unwrap();
+            run_line(root, &format!("backup . --output saved-{index}"))
+        };
+        assert!(save_key(&damaged).status.success());
+        let output = save_key(text.as_bytes());
+        if is_verifiable {
+            assert!(output.status.success(), "{output:?}");
+            assert_refused(&save_key(&damaged), &["only a few digits"]);
+        } else {
+            assert_refused(&output, &["is updated, except", "observer.key.unverified"]);
+        }
+        expect_success(root, &format!("restore saved-{index} --output new-{index}"));
+        let restored = ["observer.key", "observer.key.unverified"]
+            .map(|name| fs::read(root.join(format!("new-{index}/{name}"))).unwrap());
+        let mut expected = [text.clone().into_bytes(), damaged];
+        expected.rotate_left(usize::from(!is_verifiable));
+        assert!(restored == expected, "index={index}");
+    }
+}
+
 /// Its segments end at the first checkpoint after a sixteenth of `max_log_mib`.
 fn start_observer(root: &Path, max_log_mib: u32) -> ChildProcess {
     let mut command = Command::new(BINARY);

@@ -2,13 +2,12 @@
 //! and none may know less than the copy that it replaces.
 
 use std::fs;
-use std::iter::zip;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use vumara_config::{
-    ClusterConfig, ClusterDirectory, ConfigError, ObserverKeys, ProvisioningKeys, ReplicaKeys,
-    read_statements, write_statements,
+    ClusterConfig, ClusterDirectory, ConfigError, ProvisioningKeys, ReplicaKeys, read_statements,
+    write_statements,
 };
 use vumara_server::ReplicaConfig;
 
@@ -18,20 +17,8 @@ use super::{
     format_earlier_name, list_epoch_file_names,
 };
 
-/// The file has no checksum. A key that was issued again is equal to the saved one, or unrelated.
-fn is_damaged_copy(keys: &ObserverKeys, saved: &ObserverKeys) -> bool {
-    let list_keys = |it: &ObserverKeys| {
-        let wrapping_key = it.wrapping_key.map(|key| key.0.0.to_vec());
-        Vec::from_iter(it.keys.iter().map(|key| key.0.to_vec()).chain(wrapping_key))
-    };
-    zip(list_keys(keys), list_keys(saved)).any(|(key, saved_key)| {
-        let equal_count = zip(&key, &saved_key).filter(|(a, b)| a == b).count();
-        2 * equal_count > key.len() && (key != saved_key || keys.observer != saved.observer)
-    })
-}
-
 impl Update<'_> {
-    fn add_expected_file(&mut self, name: &str, source: &Path) -> Result<()> {
+    pub fn add_expected_file(&mut self, name: &str, source: &Path) -> Result<()> {
         ensure!(
             source.exists() || !self.files.contains_key(name),
             "{} is missing, and the update would delete its backup: give another --output",
@@ -156,7 +143,8 @@ impl Update<'_> {
             ensure!(
                 saved.to_signing_key().public_key() != public_key
                     || saved.master_secret.0.0 == keys.master_secret.0.0,
-                "{path} is damaged: its master_secret differs from the saved one"
+                "{path} or its backup is damaged: its master_secret differs from the saved one. If devices \
+                 reach the replica with this file, give another --output"
             );
         }
         self.add_file(REPLICA_KEY_FILE, &config.key_file)?;
@@ -165,18 +153,7 @@ impl Update<'_> {
 
     /// Adds the keys of an observer and those for provisioning, as far as `directory` has them.
     pub fn add_key_files(&mut self, cluster: &ClusterConfig, directory: &Path) -> Result<()> {
-        let observer_file = directory.join(OBSERVER_KEY_FILE);
-        if observer_file.exists() {
-            let keys = ObserverKeys::load(&observer_file, cluster.cluster_id)?;
-            if let Some(saved) = self.find_intact_file(OBSERVER_KEY_FILE) {
-                ensure!(
-                    !is_damaged_copy(&keys, &ObserverKeys::load(&saved, cluster.cluster_id)?),
-                    "{} is damaged: it differs from the saved one in only a few digits",
-                    observer_file.display()
-                );
-            }
-        }
-        self.add_expected_file(OBSERVER_KEY_FILE, &observer_file)?;
+        self.add_observer_key(cluster, &directory.join(OBSERVER_KEY_FILE))?;
 
         let keys_file = directory.join(PROVISIONING_FILE);
         let records_file = cluster.path.with_file_name(RECORDS_FILE);

@@ -2,6 +2,7 @@
 
 mod audit_log;
 mod configuration;
+mod observer_key;
 mod restore;
 mod save;
 mod store;
