@@ -9,9 +9,13 @@ use std::path::Path;
 use std::process::{Command, Output};
 
 use support::{
-    BINARY, LocalCluster, assert_refused, copy_directory, install_epoch, run_vumara, wait_until,
+    BINARY, LocalCluster, TIMEOUT, assert_refused, copy_directory, install_epoch, run_vumara,
+    wait_until,
 };
+use vumara_config::ObserverKeys;
 use vumara_launcher::Signal;
+use vumara_server::ReplicaConfig;
+use vumara_service::follower::FollowerClient;
 
 fn run_line(directory: &Path, line: &str) -> Output {
     run_vumara(directory, line.split(' '))
@@ -90,6 +94,45 @@ fn a_restored_replica_has_no_old_votes_and_learns_later_changes() {
     );
     (0..2).for_each(|index| _ = cluster.stop_replica(index, Signal::KILL));
     cluster.assert_path_is_held();
+}
+
+#[test]
+fn a_restored_replica_refuses_an_observer_that_was_revoked_after_the_backup() {
+    let mut cluster = LocalCluster::create();
+    let root = &cluster.directory.0.clone();
+    let revoke_observer = |index: usize, observer: u16| {
+        let edit = |it: &mut ReplicaConfig| _ = it.revoked_observers.insert(observer);
+        ReplicaConfig::edit_file(&cluster.directory, support::create_id(index), edit).unwrap()
+    };
+    revoke_observer(6, 9);
+    expect_success(root, "backup replica-6 --output saved");
+    fs::remove_dir_all(root.join("replica-6")).unwrap();
+    // Replicas 0 and 1 hide the revocation of observer 0, and claim that of observer 1.
+    (0..6).for_each(|index| _ = revoke_observer(index, u16::from(index < 2)));
+    cluster.start_replicas(0..6);
+    for option in ["", "", " --offline"] {
+        expect_success(root, &format!("restore saved --output replica-6{option}"));
+        let config = ReplicaConfig::load(&root.join("replica-6/replica.toml")).unwrap();
+        assert_eq!(config.revoked_observers, [0, 9].into());
+    }
+
+    cluster.start_replicas([6]);
+    let (config, replica) = (&cluster.config, support::create_id(6));
+    let keys = ObserverKeys::load(&root.join("observer.key"), config.cluster_id).unwrap();
+    let address = config.get_replica(replica).addresses.follower;
+    let result = FollowerClient::connect(address, &config.to_cluster(), replica, &keys, TIMEOUT);
+    let error = result.err().unwrap().to_string();
+    assert!(error.contains("Revoked"), "{error}");
+
+    cluster.stop_replica(6, Signal::KILL);
+    ReplicaConfig::edit_file(&cluster.directory, replica, |it| {
+        it.archive.max_mib = Some(99)
+    })
+    .unwrap();
+    assert_refused(
+        &run_line(root, "restore saved --output replica-6 --keep-data"),
+        &["replica.toml exists and differs"],
+    );
 }
 
 #[test]

@@ -318,6 +318,10 @@ fn replace_files(
         .with_context(|| format!("cannot write to {}", key_directory.display()))?;
     if is_new_machine {
         default_config.save(config_path)?;
+    } else if !(default_config.revoked_observers).is_subset(&config.revoked_observers) {
+        let mut merged = ReplicaConfig::load(config_path)?;
+        (merged.revoked_observers).extend(&default_config.revoked_observers);
+        vumara_config::replace_toml(config_path, Visibility::Public, &merged)?;
     }
     OsFileSystem.create_directory(&config.data_directory)?;
     let old_data = lock_data_directory(&config.data_directory)?;

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use vumara_consensus::Settings;
+use vumara_protocol::frame::RevokedObservers;
 use vumara_server::ReplicaConfig;
+use vumara_service::ClusterRevocations;
 
 /// The fields of [`ReplicaConfig`] that a machine without that file takes from the evidence.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +57,13 @@ impl SharedSettings {
                 .max_by_key(|interval| intervals.clone().filter(|it| it == interval).count())
                 .unwrap_or(Settings::default().checkpoint_interval_ms),
         }
+    }
+
+    /// Returns the observers that a collected machine must revoke too, since a backup may have restored its
+    /// file. Fewer than those of [`Self::merge_machines`], or a faulty one could stop the audit log.
+    pub(super) fn list_confirmed_revocations(machines: &[Self]) -> BTreeSet<u16> {
+        let lists = (machines.iter()).map(|it| RevokedObservers::from_set(&it.revoked_observers));
+        ClusterRevocations::from_lists(&Vec::from_iter(lists)).observers
     }
 
     pub(super) fn apply_to_config(&self, config: &mut ReplicaConfig) {

@@ -309,6 +309,7 @@ fn start_threads(
     for index in 0..device_thread_count {
         let endpoint = DeviceEndpoint::new(identity.clone(), keys.master_secret, index)
             .with_key_table(Arc::clone(&key_table))
+            .with_revoked_observers(&config.revoked_observers)
             .with_upgrade_report(report.clone());
         let thread = DeviceThread::new(
             shared.clone(),

@@ -478,3 +478,27 @@ fn a_new_machine_gets_the_revoked_observers_and_the_checkpoint_interval_of_the_o
         ([7].into(), 4_000)
     );
 }
+
+#[test]
+fn a_machine_with_restored_settings_gets_the_revoked_observers_that_the_others_confirm() {
+    let fixture = Fixture::create();
+    let edit_revocations = |index: usize, observers: &[u16]| {
+        let (directory, replica) = (&fixture.cluster.directory, ReplicaId::new(index).unwrap());
+        let config = vumara_server::ReplicaConfig::edit_file(directory, replica, |config| {
+            config.revoked_observers.extend(observers)
+        });
+        Vec::from_iter(config.unwrap().revoked_observers)
+    };
+    let mut inputs = vec![fixture.write_survivor("survivor", &fixture.list_records(1..=4), &[])];
+    // Replica 0 lies about observer 0. The backups of replicas 3 and 4 precede the revocation of observer 7.
+    for (index, observers) in [&[0][..], &[5, 7], &[5, 7], &[5]].into_iter().enumerate() {
+        edit_revocations(index, observers);
+        inputs.push(fixture.collect_as(index, "evidence"));
+    }
+    edit_revocations(4, &[5, 6]);
+    fixture.recover_without_proven_loss(&Vec::from_iter(&inputs));
+    for (index, expected) in [(3, &[5, 7][..]), (4, &[0, 5, 6, 7])] {
+        fixture.install_output(index, index).unwrap();
+        assert_eq!(edit_revocations(index, &[]), expected);
+    }
+}
