@@ -29,7 +29,7 @@ Without the repeated request, `crossing/tests/crossing/recoveries.rs` strands a 
 
 - A command that a console sends on a connection whose end it cannot see, as after a power loss, fails as "may have executed". The client cannot tell that from a cut-off site that
   received it. The blocking Rust client replaces closed connections first. Keeping unsent commands across an adoption was rejected: one that was decided before the recovery could lift its hold.
-- If a liar serves only an intermediate manifest, and none of that epoch's addresses has survived, the device needs a cluster file.
+- If a liar serves only an intermediate manifest, and none of that epoch's addresses has survived, a device that [restarts](bugs/bug-intermediate-manifest-hides-later-one.md) needs a cluster file.
 
 ## Measurement
 

@@ -5,10 +5,10 @@ These cases have an expected failure and no fix. An option marked *paper* was no
 | Case | Test | Options, and why each fails |
 |---|---|---|
 | `provisioning.key` and `key-records.toml` are both outdated | `a_stale_provisioning_file_without_key_records_locks_no_device_out` | See [master secrets](master-secret-replacement.md#a-stale-provisioning-file). |
-| No address that a device knows survives, or a liar serves only an intermediate manifest whose addresses are all gone | `an_intermediate_manifest_whose_addresses_are_gone_hides_no_later_one` | The first leaves the device no source. For the second, *paper:* alternating with the former addresses delays the return after every ordinary outage, and lets a retired machine hold a replica's connection. Doing so only while no replica responds fails, since the liar responds. It needs an eighth connection that accepts only manifests, and `Endpoint` identifies each connection by one of the 7 replicas. |
+| No address that a device knows survives, or it restarts with an intermediate manifest whose addresses are all gone | `test_restart_with_an_intermediate_manifest_finds_the_later_one` | The first leaves the device no source. A running device now [searches the former addresses](bugs/bug-intermediate-manifest-hides-later-one.md). Loading the cluster file applies the stored manifests, so a restarted client is not given those. |
 | Keys from `keys issue --generation` were not yet in use at a recovery that may have lost answers | `test_keys_that_were_issued_in_advance_lock_no_device_out` | *Paper:* the files are the same as after a revocation that the recovery has lost, where keeping the old keys readmits a thief. `--next-generation` records no revocation, and `--revoke DEVICE=GENERATION` overrides one. |
 | A recovery has lost the layout of a train or console | `test_train_with_the_layout_of_a_lost_change_gets_a_session` | *Paper:* stating the first layout, as sensors do, lets the next change give the train's added segment numbers to other track. Limiting it to the first layout's segments fails too, since a lost change can have retired or relabelled those. |
-| A command other than a restriction is sent on connections that have died unnoticed, after a recovery | `a_command_that_reached_no_replica_of_the_old_epoch_is_sent_to_the_new_one` | Reconnecting first [covers the ends that the client sees](bugs/bug-valid-lift-is-refused.md). *Paper:* a probe before each command adds an ordering to all of them, and still cannot show that the user decided after the recovery. |
+| A command other than a restriction was written to connections that had died unnoticed, after a recovery | `a_command_that_reached_no_replica_of_the_old_epoch_is_sent_to_the_new_one` | Blocking calls now [verify the connections first](bugs/bug-silent-connections-abandon-command.md). Once the command is written, no fix is possible: the client receives the same bytes, none, if cut-off replicas have executed it and the recovery has kept that batch. |
 | A new console lifts without a serial within 3 s of an identifier's reuse | `new_console_lifts_a_reused_identifier_without_a_serial` | The height of the call fixed it for running consoles. A new one has none, and [cannot tell its start from a stall](bugs/bug-stalled-lift-deletes-first-use.md). |
 | An idle console sees `Unknown` after an outage | `outage_while_the_client_is_idle_restarts_the_warm_up` | See [flow control](flow-control.md#what-remains). |
 | A thin link needs seconds after an outage | `test_narrow_link_keeps_the_deadline_after_an_outage` | See [flow control](flow-control.md#an-outage-of-a-thin-link). The [long attempt](bugs/bug-attempts-fill-thin-link.md) ends the worst case, not the delay: the attempts that notice an outage's end within the deadline use most of such a link. |

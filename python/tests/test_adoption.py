@@ -219,6 +219,43 @@ def test_controller_that_the_cluster_lacks_is_left_out(monkeypatch, caplog):
     assert f"the cluster has no device={missing}" in caplog.text
 
 
+@contextlib.contextmanager
+def adopt_intermediate_manifest(tmp_path):
+    """Yield a cluster that two recoveries have moved away and back, and a client of the first."""
+
+    def format_moves(addresses):
+        return " ".join(f"--address {index}={it}" for index, it in enumerate(addresses))
+
+    ports, port_lock = reserve_ports(28)
+    with LocalCluster(tmp_path, LAYOUT, PARAMETERS) as cluster, port_lock:
+        config = load_cluster(copy_public_files(cluster, "device"))
+        peer_addresses = [f"{it.address[0]}:{it.address[1] - 1}" for it in config.replicas]
+        recover_cluster(cluster, format_moves(format_addresses(ports).split(",")))
+        run_vumara(cluster, "dispatch list")
+        stored = (cluster.directory / "recovery.bin").read_bytes()
+        recover_cluster(cluster, format_moves(peer_addresses))
+        with Client(config, cluster.keys) as client:
+            # This is what a liar serves before any other replica has answered.
+            client._handle_statement(stored[stored.index(config.cluster_id) :])
+            assert client.cluster.epoch == 1
+            yield cluster, client
+
+
+def test_intermediate_manifest_whose_addresses_are_gone_hides_no_later_one(tmp_path):
+    with adopt_intermediate_manifest(tmp_path) as (cluster, client):
+        client.wait_for_answers(client.add_dispatcher(0), timeout_s=TIMEOUT_S)
+        assert client.cluster.replicas == cluster.config.replicas
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/open-device-cases.md")
+def test_restart_with_an_intermediate_manifest_finds_the_later_one(tmp_path):
+    with adopt_intermediate_manifest(tmp_path) as (cluster, client):
+        client._link_writer.close()
+        with Client(load_cluster(cluster.directory / "device"), cluster.keys) as restarted:
+            assert restarted.cluster.epoch == 1
+            restarted.wait_until(lambda: restarted.cluster.epoch == 2, 8)
+
+
 def report_occupancy(cluster, config, timeout_s):
     with Client(config, cluster.keys) as client:
         sensor = client.add_sensor(0)

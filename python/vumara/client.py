@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Self, TypeVar
 
+from .address_search import AddressSearch
 from .chain import follow_link
 from .commands import Command, CommandReply, IdentifierInUse, Impose, ImposeWithReason, Refused
 from .config import Cluster, DeviceKeys, read_layout_digest
@@ -101,6 +102,7 @@ class Client:
             )
             for replica in range(len(cluster.replicas))
         ]
+        self._address_search = AddressSearch(self._connections)
 
     def __enter__(self) -> Self:
         return self
@@ -338,6 +340,7 @@ class Client:
 
     def _send_inputs(self, now_ms: int) -> None:
         self._close_retired_connections()
+        self._address_search.advance_search(self.cluster, self._heights.newest_height > 0, now_ms)
         self._link_writer.retry_writes(now_ms)
         connections, round_trip_ms = self._connections, self._round_trips.round_trip_ms
         self._heights.round_trip_ms = round_trip_ms
@@ -448,6 +451,7 @@ class Client:
         if new.epoch != old.epoch:
             new = dataclasses.replace(new, previous=old)
             logging.getLogger("vumara").warning("a recovery has begun epoch=%d", new.epoch)
+            self._address_search.begin_search(old, self._heights.newest_height > 0, self._clock())
             self._heights.begin_epoch(new)
         self.cluster = new
         self._link_writer.save_statement(new, self._clock())

@@ -166,6 +166,7 @@ class Connection:
         self._shortest_round_trip_ms = MAX_ROUND_TRIP_MS
         self._checked_ms: int | None = None
         self._receipt_required_ms: int | None = None
+        self._former_address: tuple[str, int] | None = None
         # The header of the newest command, and when it was last written.
         self._command_header, self._command_sent_ms = b"", 0
         # A connection was suspected during a long frame of that command. If the replica responds
@@ -327,6 +328,12 @@ class Connection:
             self.close()
         elif stream and stream.challenge:
             stream.output += encode_recovery_request(cluster)
+
+    def redial_replica(self, former_address: tuple[str, int] | None) -> None:
+        """Dial `former_address`, or the present one. A connection of a later epoch stays."""
+        self._former_address = former_address
+        if not (self._stream and (self._stream.announced_epoch or 0) > self._cluster.epoch):
+            self.close()
 
     def expire_votes(self, now_ms: int) -> bool:
         """Discard the replica's votes unless a seal is recent, and return whether they count."""
@@ -540,7 +547,7 @@ class Connection:
             rank -= 2
         if rank in self._attempts:
             self._discard_socket(self._attempts[rank], "no Hello before the attempt was replaced")
-        address = self._cluster.replicas[self.replica].address
+        address = self._former_address or self._cluster.replicas[self.replica].address
         try:
             attempt = socket.socket(socket.AF_INET6 if ":" in address[0] else socket.AF_INET)
             self._selector.register(attempt, selectors.EVENT_READ, self)

@@ -102,6 +102,7 @@ pub trait Endpoint {
     fn poll_action(&mut self) -> Option<Action>;
 
     /// Returns the address to which a configuration change or a recovery has moved `replica`, if one has.
+    /// Ask for each connection: until an adopted epoch answers, it can be a former address again.
     fn get_moved_address(&self, replica: ReplicaId) -> Option<std::net::SocketAddr>;
 
     /// Returns the address of `connection`, unless it is the one that the transport has for its replica.

@@ -79,6 +79,10 @@ pub(crate) const MAX_IO_BACKOFF_US: Micros = 400_000;
 /// The interval at which a network client without connections to an area reads one replica's Hello.
 pub(crate) const EPOCH_CHECK_INTERVAL_US: Micros = 10_000_000;
 
+/// While an adopted epoch has not answered, the time before one replica is dialled at its former address,
+/// and for each.
+pub(crate) const ADDRESS_SEARCH_INTERVAL_US: Micros = 5_000_000;
+
 /// The time between two writes of a replica to a busy gateway. At 500 batches a second it halves
 /// the packets, and adds 1 ms to the mean wait.
 pub(crate) const DEFAULT_ANSWER_INTERVAL_MS: u8 = 4;

@@ -169,9 +169,9 @@ impl Transport {
         while let Some(action) = endpoint.poll_action() {
             match action {
                 Action::Connect(connection) => {
-                    let address = &mut self.addresses[connection.replica.index()];
-                    *address = endpoint.get_address(connection).unwrap_or(*address);
-                    if let Err(error) = self.open_socket(connection) {
+                    let address = (endpoint.get_address(connection))
+                        .unwrap_or(self.addresses[connection.replica.index()]);
+                    if let Err(error) = self.open_socket(connection, address) {
                         report_failure(endpoint, connection, error.kind());
                     }
                 }
@@ -185,8 +185,8 @@ impl Transport {
         }
     }
 
-    fn open_socket(&mut self, connection: ConnectionId) -> io::Result<()> {
-        let mut stream = (self.connector)(self.addresses[connection.replica.index()])?;
+    fn open_socket(&mut self, connection: ConnectionId, address: SocketAddr) -> io::Result<()> {
+        let mut stream = (self.connector)(address)?;
         stream.set_nodelay(true)?;
         // Closing resets the connection, so that it neither retransmits nor holds its port.
         rustix::net::sockopt::set_socket_linger(&stream, Some(Duration::ZERO))?;

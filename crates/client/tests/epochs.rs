@@ -2,6 +2,7 @@
 
 mod support;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
@@ -488,9 +489,7 @@ fn a_long_manifest_arrives_despite_resets_or_six_liars() {
     measure_adoption_s(1_000, 6);
 }
 
-/// Known issue: `journal/open-device-cases.md`.
 #[test]
-#[should_panic(expected = "the former addresses are never tried")]
 fn an_intermediate_manifest_whose_addresses_are_gone_hides_no_later_one() {
     let mut mock = MockCluster::new();
     let mut intermediate = create_config(&mock, NEW_EPOCH, 0);
@@ -512,6 +511,58 @@ fn an_intermediate_manifest_whose_addresses_are_gone_hides_no_later_one() {
     }
     let epoch = mock.client.get_cluster().epoch;
     assert_eq!(epoch, NEW_EPOCH + 1, "the former addresses are never tried");
+}
+
+#[test]
+fn former_addresses_hold_one_connection_at_a_time_and_none_after_an_answer() {
+    let mut mock = MockCluster::new();
+    let keys = derive_keys(ROSTER.sensor_count + ROSTER.train_count, 0);
+    let dispatcher = mock.client.add_dispatcher(GroupId(0), keys).unwrap();
+    (mock.client).open_session(mock.now, DeviceHandle::Dispatcher(dispatcher));
+    let mut config = create_config(&mock, NEW_EPOCH, 0);
+    config.moved_replicas = ReplicaId::all().collect();
+    mock.behaviours.fill(Behaviour::Refusing);
+    push_statement(&mut mock, 0, &sign_manifest(&config));
+    (mock.cluster, mock.hello_epochs) = (config.to_cluster(), [NEW_EPOCH; REPLICA_COUNT]);
+    let list_searched = |mock: &MockCluster| {
+        Vec::from_iter(
+            (0..REPLICA_COUNT)
+                .filter(|&it| mock.client.get_moved_address(get_replica(it)).is_none()),
+        )
+    };
+    // Each retired machine poses as its replica in the new epoch.
+    let mut searched_indexes = BTreeSet::new();
+    for _ in 0..2_100 {
+        // The attempts of this call are performed only after the behaviours follow their addresses.
+        mock.now += 20 * MS;
+        mock.client.handle_timeout(mock.now);
+        let searched = list_searched(&mock);
+        mock.behaviours.fill(Behaviour::Refusing);
+        for &index in &searched {
+            mock.behaviours[index] = Behaviour::Responsive;
+        }
+        searched_indexes.extend(searched);
+        mock.run_for(0);
+        let statuses = mock.client.get_replica_statuses().iter();
+        assert!(statuses.filter(|it| it.connected_count > 0).count() <= 1);
+    }
+    assert_eq!(searched_indexes.len(), REPLICA_COUNT);
+
+    mock.behaviours.fill(Behaviour::Responsive);
+    mock.run_for(500 * MS);
+    let &[index] = &list_searched(&mock)[..] else {
+        panic!("expected one searched replica");
+    };
+    let connect_count = mock.connect_counts[index];
+    mock.accept_last_open();
+    mock.run_for(20 * MS);
+    assert_eq!(mock.connect_counts[index], connect_count + 1);
+    mock.behaviours.fill(Behaviour::Refusing);
+    (0..REPLICA_COUNT).for_each(|index| restart_replica(&mut mock, index));
+    for _ in 0..60 {
+        mock.run_for(1_000 * MS);
+        assert_eq!(list_searched(&mock), [0; 0]);
+    }
 }
 
 /// Known issue: `journal/open-device-cases.md`.

@@ -153,12 +153,14 @@ impl Client {
         self.cluster = config.to_cluster();
         self.checker = SignatureChecker::new(self.cluster.clone());
         (self.link, self.signed_links) = (None, Vec::new());
+        let previous_addresses = self.moved_addresses;
         for (replica, address) in ReplicaId::all().zip(&mut self.moved_addresses) {
             // The transport may reach any other replica through a proxy.
             if address.is_some() || config.moved_replicas.contains(&replica) {
                 *address = Some(config.get_replica(replica).addresses.device);
             }
         }
+        self.begin_address_search(now, previous_addresses);
         self.set_parameters(&config.parameters);
         let (outbox, epoch) = (&mut self.outbox, config.epoch);
         outbox.heights = CertifiedHeights::new(&config.parameters);

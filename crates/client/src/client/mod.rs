@@ -70,6 +70,7 @@ macro_rules! with_session {
 }
 
 // Declared after the macro, which it uses.
+mod address_search;
 mod areas;
 mod chain;
 mod controllers;
@@ -118,6 +119,7 @@ pub struct Client {
     signed_links: Vec<SignedLink>,
     /// The device addresses that a manifest or links have set.
     moved_addresses: [Option<SocketAddr>; REPLICA_COUNT],
+    address_search: Option<address_search::AddressSearch>,
     sensors: Vec<Sensor>,
     trains: Vec<SignedDevice>,
     dispatchers: Vec<SignedDevice>,
@@ -152,6 +154,7 @@ impl Client {
             link: None,
             signed_links: Vec::new(),
             moved_addresses: [None; REPLICA_COUNT],
+            address_search: None,
             sensors: Vec::new(),
             trains: Vec::new(),
             dispatchers: Vec::new(),

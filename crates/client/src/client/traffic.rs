@@ -352,7 +352,7 @@ impl Endpoint for Client {
     }
 
     fn get_moved_address(&self, replica: ReplicaId) -> Option<std::net::SocketAddr> {
-        self.moved_addresses[replica.index()]
+        self.find_dial_address(replica)
     }
 
     fn get_output(&self, connection: ConnectionId) -> &[u8] {
@@ -410,6 +410,7 @@ impl Endpoint for Client {
     }
 
     fn handle_timeout(&mut self, now: Micros) {
+        self.advance_address_search(now);
         self.outbox.connections.handle_timeout(now);
         self.discard_votes_of_lost_connections();
         self.send_delayed_repetitions(now);
@@ -434,6 +435,7 @@ impl Endpoint for Client {
             .next_deadline()
             .into_iter()
             .chain(resend)
+            .chain(self.address_search.as_ref().map(|it| it.due_us))
             .chain(self.outbox.delayed_repetitions.first().map(|entry| entry.0))
             .chain(self.get_height_refresh_time())
             .chain((self.dispatchers.iter()).filter_map(|it| it.get_date_check_time()))

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use vumara_protocol::{Cluster, ReplicaId, ReplicaMask};
 
 use super::keys::KeyRequests;
-use super::{Connections, create_id};
+use super::{ChannelId, Connections, create_id};
 use crate::timing::EPOCH_CHECK_INTERVAL_US;
 use crate::{ConnectionError, ConnectionId, GroupId, Micros};
 
@@ -46,24 +46,37 @@ impl Connections {
         self.nonce_source.rekeyed = ReplicaMask::default();
         self.key_requests = KeyRequests::new(cluster, ReplicaMask::default());
         for group in (0..self.groups.len() as u32).map(GroupId) {
-            for id in ReplicaId::all().map(|replica| (group, replica)) {
-                let channel = self.get_channel(id);
-                match &channel.stream {
-                    Some(stream) if stream.announced_epoch > Some(cluster.epoch) => continue,
-                    Some(stream) => {
-                        let connection = create_id(id, stream.attempt);
-                        self.replace_connection(now, connection, ConnectionError::EpochEnded);
-                    }
-                    None if channel.due_us.is_none() && channel.attempts.is_empty() => continue,
-                    None => {}
-                }
-                self.stop_dialing(id);
-                self.schedule_attempt(id, Some(now));
+            for replica in ReplicaId::all() {
+                self.redial_channel(now, (group, replica), ConnectionError::EpochEnded);
             }
         }
         for status in &mut self.monitor.statuses {
             status.device_without_key = None;
         }
+    }
+
+    /// Replaces the connections and attempts to `replica`, which is now dialled at another address.
+    pub(crate) fn redial_replica(&mut self, now: Micros, replica: ReplicaId) {
+        for group in (0..self.groups.len() as u32).map(GroupId) {
+            self.redial_channel(now, (group, replica), ConnectionError::Moved);
+        }
+    }
+
+    /// Keeps a connection that has announced a later epoch.
+    fn redial_channel(&mut self, now: Micros, id: ChannelId, error: ConnectionError) {
+        let epoch = self.epoch;
+        let channel = self.get_channel(id);
+        match &channel.stream {
+            Some(stream) if stream.announced_epoch > Some(epoch) => return,
+            Some(stream) => {
+                let connection = create_id(id, stream.attempt);
+                self.replace_connection(now, connection, error);
+            }
+            None if channel.due_us.is_none() && channel.attempts.is_empty() => return,
+            None => {}
+        }
+        self.stop_dialing(id);
+        self.schedule_attempt(id, Some(now));
     }
 
     /// From now on, reads one replica's Hello per [`EPOCH_CHECK_INTERVAL_US`] while all groups are
