@@ -26,7 +26,7 @@ Each has an expected failure. Options that are not marked as run were rejected o
 | Each block that is added after a recovery is fenced | [A fence that ended with the others](fences.md#what-a-test-from-outside-found) let two trains into one block. Untried: no fence at all if 5 replicas have signed their stop, which a recovery from 3 lost machines never has. Or none unless a key of an added sensor was issued for an earlier epoch, but then an outdated record of keys would let two trains into one block. |
 | In a backlog, a train that starts waits for each sensor's next report | [Refreshing them](notifications.md#overload) took 30% of the execution thread, and prolonged the backlog. Without a backlog the wait is three rounds. |
 | Every snapshot holds all changes | Consoles read old changes from the state, and a restore derives the layout from them. Keeping only their digests needs a second transfer path in state transfer, the audit log, backups and recovery. |
-| Ordering keeps the limits of the initial roster | Limits from the newest roster would differ between replicas that started at different times, or from an empty disk, and those refuse each other's sets. They must change at an agreed tick. |
+| Ordering keeps the limits of the initial roster | Limits from the newest roster would differ between replicas that started at different times, or from an empty disk, and those refuse each other's sets. They must change at an agreed tick, also because [checkpoints](checkpoint-choice.md) depend on them. |
 
 ## Leads
 

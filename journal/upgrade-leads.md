@@ -35,7 +35,9 @@
 `the_service_continues_after_a_release_that_fails_after_its_trial` is expected to fail. The pin now also works on a machine that missed the certificate, and on observers.
 
 **A key replacement while 2 other replicas are down stops the service until the new key starts.** Letting the old key order until the new one appears would leave a stolen key valid for as long as its thief can
-keep the new process away. So 3 replicas are out, which no quorum of 5 survives. `the_service_continues_through_a_key_replacement_while_2_others_are_down` is expected to fail.
+keep the new process away. So 3 replicas are out, which no quorum of 5 survives.
+The change could instead stay pending until a period includes the sets of 5 other owners, which a thief and one more liar cannot prevent. That was not built: 2 replicas can still stop in the 2,048 ticks
+that follow, and the old key would stay valid while 2 are down. `the_service_continues_through_a_key_replacement_while_2_others_are_down` is expected to fail.
 
 **A defect in the safety monitor stops the service.** A replica cannot tell a false veto from a true one, and overriding it by 3 agreeing implementations would remove the only check against their shared misreading.
 No test shows it, since that needs a defective monitor.

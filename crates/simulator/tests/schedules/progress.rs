@@ -285,6 +285,34 @@ fn device_that_reaches_3_replicas_is_served_while_2_of_their_sets_arrive_after_t
     cluster.finish_within(1_000);
 }
 
+/// A replica is ready only while its sets are included. E is 150 ms away, and X and Y echo its sets as
+/// absent. Their high hop bound makes it send those too late for the others.
+#[test]
+#[should_panic(expected = "no recent set is included")]
+fn liars_do_not_keep_a_distant_replica_from_being_ready() {
+    let mut cluster = Cluster::start_scripted(create_distant_config(150));
+    cluster.run_for_ms(1_000);
+    cluster.set_filter(&[], |from, to, message| match message {
+        Message::Set(set) => drop_if(set.owner == E && is_faulty(to)),
+        Message::Heartbeat(heartbeat) if is_faulty(from) => {
+            let bound_us = if to == E { u32::MAX } else { 0 };
+            replace_with(Message::Heartbeat(Heartbeat {
+                hop_bound_us: bound_us,
+                applied_bound_us: bound_us,
+                late_bound_us: 0,
+                ..heartbeat.clone()
+            }))
+        }
+        _ => Delivery::Deliver,
+    });
+    cluster.run_for_ms(4_000);
+    let status = cluster.get_status(E);
+    assert!(
+        status.tick - status.included_tick < 128,
+        "no recent set is included: {status:?}"
+    );
+}
+
 /// B to E echo the set of A, and lose power before their votes are synced. The first copies that
 /// they request are lost, and the yes of A prevents a rejection.
 #[test]
