@@ -94,23 +94,11 @@ class Dispatcher(Device):
         self._uses_known_height = False
         # How long before `_called_ms` the input behind the reference height may have been sent.
         self._max_height_age_ms = MAX_HEIGHT_AGE_MS
-        self._is_probe_requested = False
-        self._requested_probe: Input | None = None
 
     @property
     def is_taken_over(self) -> bool:
         """Whether a certified answer has shown that another process has fenced this one."""
         return self._is_taken_over
-
-    @property
-    def has_requested_probe(self) -> bool:
-        """Whether the probe of `request_probe` has no answer yet."""
-        is_unanswered = any(probe.input is self._requested_probe for probe in self._probes)
-        return self._is_probe_requested or is_unanswered
-
-    def request_probe(self) -> None:
-        """Ask whether the session is still the current one, as soon as it is open."""
-        self._is_probe_requested = True
 
     def send_command(self, command: Command, called_ms: int | None = None) -> None:
         """Send `command`, once the previous one has a reply or `reopen_session` abandoned it.
@@ -185,10 +173,6 @@ class Dispatcher(Device):
 
     def poll_probe(self, delay_ms: int = 0) -> Input | None:
         """Return a probe to send to all replicas, also for a command that awaits a height."""
-        if self._is_probe_requested and self.is_open:
-            self._probes.clear()
-            self._is_probe_requested, self._requested_probe = False, self._start_probe()
-            return self._requested_probe
         if not self._is_awaiting_probe():
             return super().poll_probe(delay_ms)
         return None if self._probes else self._start_probe()

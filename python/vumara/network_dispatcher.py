@@ -36,8 +36,6 @@ _AreaOrder: TypeAlias = Callable[[int, "_AreaConsole"], _Steps["AreaResult"]]
 
 _FILES_PER_AREA = 32
 """Covers an area's 7 connections, concurrent attempts to connect, and the application's share."""
-_PROBE_TIMEOUT_S = 3.0
-"""How long a first session opening waits for an area that may show a takeover."""
 _STOPS = (commands.StopAll, commands.StopBlocks, commands.StopTrain)
 _ORDER_TAG_PATTERN = re.compile(r"\[order [0-9a-f]{8}\]$")
 """Ends the reason of each part of an order for several areas."""
@@ -235,8 +233,7 @@ class NetworkDispatcher:
     A call serves all areas at once, so an unreachable one delays only the call's return.
     `timeout_s` applies to each session opening and each reply. Every call can be repeated.
     An order that a recovery abandons is `UNKNOWN`, but a restriction is imposed in the new epoch.
-    In an area where another process has taken the session, only a stop order takes it back. Until
-    then, only a stop order opens a first session in another area.
+    In an area where another process has taken the session, only a stop order takes it back.
     """
 
     def __init__(
@@ -475,25 +472,6 @@ class NetworkDispatcher:
         """Return whether `network` has the area's current layout, and so all of its borders."""
         return self._layout_digests.get(area) == self.network.areas[area].topology.digest
 
-    def _find_fenced_area(self, timeout_s: float) -> int | None:
-        """Probe all sessions, and return an area in which another process has taken over."""
-        dispatchers = {area: it.dispatcher for area, it in self._consoles.items() if it.dispatcher}
-        for dispatcher in dispatchers.values():
-            dispatcher.request_probe()
-        deadline_s = time.monotonic() + timeout_s
-        while True:
-            for area, dispatcher in dispatchers.items():
-                if dispatcher.is_taken_over:
-                    return area
-            is_waiting = any(
-                it.has_requested_probe and not (it.is_revoked or it.has_layout_mismatch)
-                for it in dispatchers.values()
-            )
-            if not is_waiting or time.monotonic() >= deadline_s:
-                return None
-            consoles = list(self._consoles.values())
-            poll_clients(consoles, self._selector, self._clock, MAX_POLL_TIMEOUT_S)
-
     def _run_in_areas(
         self, areas: Iterable[int], execute: _AreaOrder, timeout_s: float, is_stop: bool = False
     ) -> dict[int, AreaResult]:
@@ -503,18 +481,7 @@ class NetworkDispatcher:
         called_ms, key_count = self._clock(), sum(map(bool, self._keys))
         file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         max_open_count = max(1, file_limit // _FILES_PER_AREA) if file_limit >= 0 else key_count
-        served_areas = [area for area in results if self._keys[area]]
-        # An open would fence the process that has replaced this one.
-        if not is_stop and (new_areas := set(served_areas).difference(self._consoles)):
-            fenced_area = self._find_fenced_area(min(timeout_s, _PROBE_TIMEOUT_S))
-            if fenced_area is not None:
-                name = self.network.areas[fenced_area].name
-                error = VumaraError(
-                    f"another process has taken this dispatcher's session in area={name!r}"
-                )
-                results |= dict.fromkeys(new_areas, AreaResult(AreaStatus.NOT_SENT, error=error))
-                served_areas = [area for area in served_areas if area not in new_areas]
-        queued = iter(served_areas)
+        queued = (area for area in list(results) if self._keys[area])
         pending: dict[int, _Steps[AreaResult]] = {}
         try:
             while True:

@@ -85,7 +85,7 @@ impl Selection {
 
     /// Whether a change can add blocks to the selection in any area.
     pub fn has_patterns(&self) -> bool {
-        !self.prefix.is_empty() || self.has_rectangles() || self.has_routes()
+        !self.prefix.is_empty() || !self.rectangle.is_empty()
     }
 
     /// Returns for each selector whether it concerns the area of `layout`.

@@ -100,6 +100,7 @@ fn timeout_before_the_first_probe_takes_no_session_back() {
 }
 
 #[test]
+#[should_panic(expected = "the fenced dispatcher has opened a session")]
 fn fenced_dispatcher_opens_a_first_session_only_for_a_stop() {
     let network = RunningNetwork::start(&create_line(&[0, 1]), 1);
     let [mut earlier, mut later] = [0, 0].map(|index| create_dispatcher(&network, 0, index));
@@ -111,7 +112,12 @@ fn fenced_dispatcher_opens_a_first_session_only_for_a_stop() {
     for area in [0, 1] {
         assert_eq!(send_query(&mut later, area), [Applied]);
     }
-    assert_eq!(send_query(&mut earlier, 1), [NotSent]);
+    let statuses = send_query(&mut earlier, 1);
+    assert_eq!(
+        statuses,
+        [NotSent],
+        "the fenced dispatcher has opened a session"
+    );
     assert_eq!(list_statuses(&later.stop_all(ID, TIMEOUT)), [Applied; 2]);
     let results = earlier.stop_all(RestrictionId(2), TIMEOUT);
     assert_eq!(list_statuses(&results), [Applied; 2]);

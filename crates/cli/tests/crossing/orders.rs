@@ -141,22 +141,26 @@ fn stop_follows_a_route_and_a_prefix_through_a_change() {
 
 #[test]
 fn stop_reaches_an_area_that_has_declared_its_route_since() {
-    let network = RunningNetwork::start(&create_line(&[0, 1]), 1);
+    let network = RunningNetwork::start(&create_line(&[0, 1, 2]), 1);
     let directory = network.directory.path();
     let (name, segments) = ("R".into(), network.build_path(0..=1));
     vumara_config::write_crossing_routes(directory, &[NetworkRoute { name, segments }]).unwrap();
-    run_command(
-        &network,
-        "change export-layout --cluster area-1 --output next.json",
-    );
-    let path = directory.join("next.json");
-    let mut layout: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-    let link = &layout["blocks"][0]["links"][0];
-    layout["routes"] = json!([{"name": "R", "boundaries": [link[0], link[1]]}]);
-    fs::write(path, layout.to_string()).unwrap();
-    apply_change(&network, 1, "--layout next.json", "");
-    fs::remove_file(directory.join("area-1/changes.bin")).unwrap();
-    Console(&network, 0, 0).run_json("stop --route R", 0, "applied applied");
+    // The console has no keys for area 2, whose change must not make the order incomplete.
+    for (area, route) in [(1, "R"), (2, "Other")] {
+        let name = format!("next-{area}.json");
+        let line = format!("change export-layout --cluster area-{area} --output {name}");
+        run_command(&network, &line);
+        let path = directory.join(&name);
+        let mut layout: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        let link = &layout["blocks"][0]["links"][0];
+        layout["routes"] = json!([{"name": route, "boundaries": [link[0], link[1]]}]);
+        fs::write(path, layout.to_string()).unwrap();
+        apply_change(&network, area, &format!("--layout {name}"), "");
+    }
+    for area in ["area-1", "area-2"] {
+        fs::remove_file(directory.join(area).join("changes.bin")).unwrap();
+    }
+    Console(&network, 0, 0).run_json("stop --route R", 0, "applied applied not_concerned");
 }
 
 #[test]

@@ -150,30 +150,6 @@ impl DispatcherClient {
             && !self.driver.client.is_dispatcher_taken_over(self.dispatcher)
     }
 
-    /// Returns whether another process has fenced this one. Waits up to `timeout` for a probe's answer.
-    pub(crate) fn detect_takeover(&mut self, timeout: Duration) -> bool {
-        let (deadline, mut probed_us) = (compute_deadline(timeout), None);
-        loop {
-            let (now, status) = (read_monotonic_us(), self.get_session_status());
-            let client = &mut self.driver.client;
-            if client.is_dispatcher_taken_over(self.dispatcher) {
-                return true;
-            }
-            if status == SessionStatus::Open && probed_us.is_none() {
-                client.probe_dispatcher(now, self.dispatcher);
-                probed_us = Some(now);
-            }
-            if probed_us.is_some_and(|it| it <= client.get_heights().get_newest_sent_time())
-                || now >= deadline
-                || self.driver.check_device().is_err()
-                || self.driver.run_once(deadline).is_err()
-            {
-                return false;
-            }
-            while self.driver.client.poll_event().is_some() {}
-        }
-    }
-
     pub(crate) fn get_session_status(&self) -> SessionStatus {
         (self.driver.client).get_session_status(DeviceHandle::Dispatcher(self.dispatcher))
     }

@@ -14,11 +14,6 @@ impl Client {
             .is_taken_over
     }
 
-    /// Asks whether the open session of `dispatcher` is still the current one.
-    pub(crate) fn probe_dispatcher(&mut self, now: Micros, dispatcher: crate::DispatcherHandle) {
-        (self.dispatchers[dispatcher.0 as usize].session).send_probe(now, &mut self.outbox);
-    }
-
     /// Abandons the command of `dispatcher`, and calls [`crate::session::Session::reopen_own_session`].
     pub(crate) fn abandon_command(&mut self, now: Micros, dispatcher: crate::DispatcherHandle) {
         self.dispatchers[dispatcher.0 as usize].abandon_command(now, &mut self.outbox);

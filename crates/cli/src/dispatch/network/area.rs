@@ -179,7 +179,10 @@ impl<'a> AreaTask<'a> {
     ) -> Result<Option<Action>> {
         let has_stored_match = matches.contains(&true);
         let is_resolved = order.resolution.find_unmatched_index().is_none();
-        let may_be_concerned = has_stored_match || !is_resolved || selection.has_patterns();
+        // A change can also continue a route in a neighbouring area.
+        let may_gain_match =
+            selection.has_patterns() || (selection.has_routes() && self.report.has_keys);
+        let may_be_concerned = has_stored_match || !is_resolved || may_gain_match;
         let get_epoch = |known: &KnownConfiguration| known.get_config().epoch;
         let stored_epoch = self.files.known.as_ref().map(get_epoch).ok();
         let opened = (may_be_concerned && self.report.has_keys).then(|| {
@@ -214,7 +217,7 @@ impl<'a> AreaTask<'a> {
         let (is_concerned, report) = (matches.contains(&true), &mut self.report);
         match (opened, &self.files.known) {
             // Other areas have all the names. A pattern could match added track here too.
-            (Some(Err(_)), Ok(_)) if is_resolved && !is_concerned && !selection.has_patterns() => {}
+            (Some(Err(_)), Ok(_)) if is_resolved && !is_concerned && !may_gain_match => {}
             (Some(Err(error)), _) => return Err(error),
             (None, Err(error)) if may_be_concerned => anyhow::bail!("{error:#}"),
             (None, Ok(known)) if is_resolved && !is_concerned && selection.has_patterns() => {

@@ -5,8 +5,8 @@ mod order_tag;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
+use std::thread;
 use std::time::Duration;
-use std::{io, thread};
 
 use rustix::process::{Resource, getrlimit};
 use vumara_authority::{
@@ -26,8 +26,6 @@ use crate::{ClientError, DispatcherClient, Micros, read_monotonic_us};
 
 /// Covers an area's 9 descriptors, and the application's share.
 const FILES_PER_AREA: u64 = 16;
-/// How long a first session opening waits for an area that may show a takeover.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The result of each area that an order addressed.
 pub type AreaResults = BTreeMap<AreaId, AreaResult>;
@@ -82,8 +80,7 @@ impl OrderParts {
 ///
 /// A call serves each area on its own thread, so an unreachable one delays only the call's return.
 /// `timeout` applies to each session opening and each reply. Every call can be repeated.
-/// In an area where another process has taken the session, only a stop order takes it back. Until
-/// then, only a stop order opens a first session in another area.
+/// In an area where another process has taken the session, only a stop order takes it back.
 ///
 /// With keys for more areas than a sixteenth of the soft limit on open files, it serves only that
 /// many at once, and keeps no session.
@@ -354,18 +351,6 @@ impl NetworkDispatcherClient {
         }
     }
 
-    /// Probes all sessions, and returns an area in which another process has taken over.
-    fn find_fenced_area(&mut self, timeout: Duration) -> Option<AreaId> {
-        thread::scope(|scope| {
-            let clients = (0..).map(AreaId).zip(&mut self.clients);
-            let probes = Vec::from_iter(clients.filter_map(|(area, slot)| {
-                let client = slot.as_mut()?;
-                Some(scope.spawn(move || client.detect_takeover(timeout).then_some(area)))
-            }));
-            (probes.into_iter()).find_map(|it| it.join().expect("no probe panics"))
-        })
-    }
-
     fn run_in_areas(
         &mut self,
         areas: impl IntoIterator<Item = AreaId>,
@@ -374,32 +359,21 @@ impl NetworkDispatcherClient {
     ) -> AreaResults {
         let create_result = |area| (area, AreaResult::new(AreaStatus::NotAuthorized, None));
         let mut results = AreaResults::from_iter(areas.into_iter().map(create_result));
-        let is_new = |it: &AreaId| {
-            self.keys.contains_key(it) && matches!(self.clients.get(it.index()), Some(None))
-        };
-        // An open would fence the process that has replaced this one.
-        let fenced_area = (!call.is_stop && results.keys().any(is_new))
-            .then(|| self.find_fenced_area(call.timeout.min(PROBE_TIMEOUT)))
-            .flatten();
         let (services, all_keys) = (&self.config.services, &self.keys);
-        let areas = self.config.network.areas();
         let max_open_count = (getrlimit(Resource::Nofile).current)
             .map_or(usize::MAX, |it| (it / FILES_PER_AREA).max(1) as usize);
         let serve_area = |area: AreaId, slot: &mut Option<DispatcherClient>| {
             let (service, keys) = (&services[area.index()], &all_keys[&area]);
             slot.take_if(|it| matches!(it.get_session_status(), KeysRevoked | LayoutMismatch));
             slot.take_if(|it| call.is_stop && !it.has_session());
-            let opened = match (slot.as_mut(), fenced_area) {
-                (Some(client), _) => client.wait_for_session(call.timeout),
-                (None, Some(fenced)) => Err(ClientError::Io(io::Error::other(format!(
-                    "another process has taken this dispatcher's session in area={:?}",
-                    areas[fenced.index()].name
-                )))),
-                (None, None) => DispatcherClient::connect(service, keys.clone(), call.timeout)
-                    .map(|client| *slot = Some(client)),
+            let opened = match slot {
+                Some(client) => client.wait_for_session(call.timeout).map(|()| client),
+                None => DispatcherClient::connect(service, keys.clone(), call.timeout)
+                    .map(|client| slot.insert(client)),
             };
-            let (Ok(()), Some(client)) = (&opened, slot.as_mut()) else {
-                return AreaResult::new(AreaStatus::NotSent, opened.err());
+            let client = match opened {
+                Ok(client) => client,
+                Err(error) => return AreaResult::new(AreaStatus::NotSent, Some(error)),
             };
             client.backdate_commands(Some(call.called_us));
             let mut session = AreaSession::new(client, keys.device, call.timeout);
