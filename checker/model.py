@@ -35,6 +35,8 @@ MAX_LISTED_VIOLATION_COUNT = 20
 MAX_LOGICAL_LEAD_MS = 2000
 CLAMP_SPEED_KMH = 20
 CLAMP_HOLDER = 2**32 - 2
+# The top 16 bits of a nonce that names a session.
+CONTINUATION_PREFIX = 0xC047
 
 
 class HistoryError(Exception):

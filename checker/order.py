@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from .model import (
+    CONTINUATION_PREFIX,
     INFINITY,
     MAX_HEIGHT,
     RANK_BITS,
@@ -212,7 +213,9 @@ def check_answers(
     return has_effect
 
 
-def check_sessions(history: History, has_effect: Mask, report: Report) -> None:
+def check_sessions(
+    history: History, input_rows: Integers, has_effect: Mask, report: Report
+) -> None:
     """Checks that no session is opened twice, or forgotten by the answer to a later open."""
     answers = history.answers
     is_mismatch = answers.outcome == Outcome.SESSION_MISMATCH
@@ -225,7 +228,10 @@ def check_sessions(history: History, has_effect: Mask, report: Report) -> None:
         if session < sessions.get(key, 0) + int(has_effect[row]):
             report.add_violation("durability", f"{message} follows session={sessions.get(key, 0)}")
         elif is_mismatch[row] and session == answers.input_session[row] < 2**32 - 1:
-            report.add_violation("justification", f"{message} is no mismatch")
+            nonce = int(history.inputs.nonce[input_rows[row]])
+            # A generation's first open may have named a session that is not the current one.
+            if session or nonce % 2**64 >> 48 != CONTINUATION_PREFIX:
+                report.add_violation("justification", f"{message} is no mismatch")
         sessions[key] = session
 
 
@@ -238,7 +244,7 @@ def build_order(history: History, report: Report) -> Order:
     sent_us = inputs.sent_us - history.clock_uncertainty_us[inputs.stream]
     seen_heights = heights[np.searchsorted(decided_by_us, sent_us) - 1]
     has_effect = check_answers(history, input_rows, seen_heights, report)
-    check_sessions(history, has_effect, report)
+    check_sessions(history, input_rows, has_effect, report)
 
     answered = input_rows[has_effect]
     answer_row = np.full(len(seen_heights), -1)

@@ -15,7 +15,16 @@ from .encoding import (
 )
 from .freshness import UNCONFIRMED, DetectionClaims
 from .holdings import Holdings, ObstacleClaim
-from .model import INFINITY, RANK_BITS, Holding, Kind, Operation, Promise, Report
+from .model import (
+    CONTINUATION_PREFIX,
+    INFINITY,
+    RANK_BITS,
+    Holding,
+    Kind,
+    Operation,
+    Promise,
+    Report,
+)
 from .paths import QUEUEING_REQUESTS, Path, judge_request, list_results
 from .switches import SwitchChecker
 from .tickets import Ticket
@@ -24,7 +33,6 @@ from .tickets import Ticket
 BLOCK_REFUSALS = {"BlockHeld": "Held", "BlockClosed": "Closed", "BlockNotOccupied": "NotOccupied"}
 PATH_END = ("Accepted", ("PathEnd",))
 TRAILER_FLAG = 1
-CONTINUATION_PREFIX = 0xC047
 RECALL = ("Held", 2**32 - 1)
 # The obstacles that the ends of a `Claim` or `Wait` can name.
 OBSTACLES_BY_END = {"Due": ("Held", "Occupied", "Unknown", "AwaitingClear"), "Queued": ("Held",)}

@@ -50,6 +50,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [stuck-trains](stuck-trains.md): the suspected cases of trains that stay stuck, and their verdicts.
 - [known-blocks](known-blocks.md): what a train may assume about its position, its direction and the blocks under its rear.
 - [stored-sessions](stored-sessions.md): which journey a network train's files belong to.
+- [late-opens](late-opens.md): how a network train avoids fencing its successor.
 - [continental-network](continental-network.md): the traffic of 12 areas, and their runs on separate machines.
 - [network-console](network-console.md): what an order to several areas reaches, and what its output may claim.
 - [area-layouts](area-layouts.md): dividing a layout into areas, and the files of a network.

@@ -40,3 +40,6 @@ The restored test still failed after the known cause was fixed, by another one.
 
 A network's train keeps the first cause. Adopting the reply only in the area's client is unsafe, by reading: the planner would not know the block as held, and could release it under the train.
 The planner needs a third kind of reply, which updates its holdings and leaves the request unanswered. That is untried.
+
+Run, in Python only: counting an unanswered repetition as the area's unanswered request, so that the equal request follows its answer. The expected failure passed, and so did the other scripted tests of the planner.
+It was not kept. It is the delay that the table rejects, for every request that meets a repetition, and the deferral that it relies on has already let a call succeed with an earlier answer.

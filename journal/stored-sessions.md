@@ -17,5 +17,7 @@ No reply names a journey, and areas exchange no messages.
 **What stays.**
 
 - A late deregistration deletes the passages and yield orders that dispatchers have given since the journey's end. The area would need the time of that end, and a train has no height of an area that it cannot reach.
-- A process that takes a train back with the next keys, and has not noticed the takeover, keeps its last known states. A new generation's sessions do not show it.
-- A thread writes the files, so a crash within that write can leave the blocks from before a registration.
+- A train that restarts with new keys waits for a dead area under its rear: `test_train_that_restarts_with_new_keys_leaves_a_dead_area`. The stored session is of the old generation, whose numbers no answer states any more.
+  Naming it as a [continuation](bugs/bug-rotation-hides-takeover.md) would prove it, but would also exempt a new process from rule 23, while its predecessor may be running. It needs a second kind of name, which withholds blocks. Rotating the keys of the running process avoids the wait.
+- A train that registers again waits too, and no fix is possible. Between its two registrations, dispatchers may have removed it in the area that it cannot reach, and given the block to another train. It gets the same messages as one whose area has died.
+  `registration_relies_on_no_stored_block` requires that wait.

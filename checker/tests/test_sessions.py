@@ -179,6 +179,14 @@ def refuse_later_keys(history: HistoryBuilder, is_faulty: bool) -> None:
     history.open_session(3, outcome="keys_revoked", session=0)
 
 
+def refuse_open_of_current_session(history: HistoryBuilder, is_faulty: bool) -> None:
+    history.switch_keys(BLOCK_COUNT, 1)
+    sent = history.send_input(BLOCK_COUNT, "open")
+    if not is_faulty:
+        sent["reference_height"] = 0xC047_0000_0000_0007
+    history.answer_input(sent, outcome="session_mismatch", session=0)
+
+
 def skip_generation(history: HistoryBuilder, is_faulty: bool) -> None:
     history.switch_keys(3, 2**16 - 1 if is_faulty else 2)
     history.open_session(3)
@@ -259,6 +267,7 @@ def remove_train_within_raised_lifetime(history: HistoryBuilder, is_faulty: bool
         ("justification", invent_rotation),
         ("justification", refuse_next_keys),
         ("justification", refuse_later_keys),
+        ("justification", refuse_open_of_current_session),
         ("durability", skip_generation),
         ("durability", serve_rotated_keys),
         ("durability", serve_revoked_keys),

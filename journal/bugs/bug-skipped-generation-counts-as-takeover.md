@@ -6,4 +6,4 @@
 - **Fix:** A train's first open in any later generation names the session that it continues. Replicas honour that only if it is the current one, so nothing is withheld unless there was a takeover.
   Keeping the permission too was built and undone: the answer does not show a hidden takeover, after which the permission must end, as the train's model in `test_model.py` checks.
 - **Test:** `rotation_continues_only_the_session_of_this_process`, in both clients.
-- **Still open:** Such a train has no permission until its next request, as the expected failure `test_rotation_keeps_the_permission` shows. The answer would have to state that the continuation was honoured.
+- **Later:** Such a train keeps its permission, since replicas now [refuse a false continuation](bug-rotation-hides-takeover.md).

@@ -11,3 +11,5 @@
 - **Considered, with that promise kept:** The console could send that `stop-train` itself. It cannot tell this train from one that is connected, so it would also stop trains that may still approach the block, and it
   covers no switch. Having the train's front area ask the other needs messages between areas. Neither was built.
 - **Test:** `stop_under_the_rear_ends_the_permission_after_the_link_is_lost`, an expected failure.
+- **Reviewed again:** A switch fails without any console, so only the area or the train could carry the news to the front's area, and the train cannot reach the area. No fix for that case is possible while areas exchange no messages.
+  For `stop`, `stop-all` and `limit-speed`, the console says `NOT COVERED` for every restricted train at a border, and when it cannot list them.

@@ -9,7 +9,7 @@ from dataclasses import replace
 
 from vumara import SensorState, commands
 from vumara.borsh import decode_value, encode_value
-from vumara.device import PROBE_SESSION
+from vumara.device import CONTINUATION_PREFIX, PROBE_SESSION
 from vumara.movement import (
     Accepted,
     Described,
@@ -124,10 +124,15 @@ class DeviceModel:
         if sent.generation - self.current[0] not in (0, 1):
             return Outcome.KEYS_REVOKED, 0, self.height, b""
         session = self.current[1] if sent.generation == self.current[0] else 0
-        if sent.session != session:
+        if sent.session != session or self.is_continuation_refused(sent):
             return Outcome.SESSION_MISMATCH, session, self.height, b""
         self.current = (sent.generation, session + 1)
         return Outcome.SESSION_OPENED, session + 1, self.height, self.describe_device()
+
+    def is_continuation_refused(self, sent):
+        prefix, name = divmod(sent.reference_height, 2**48)
+        is_continuation = (self.CLASS_INDEX, sent.session, prefix) == (1, 0, CONTINUATION_PREFIX)
+        return is_continuation and (divmod(name, 2**32) != self.current or not self.current[1])
 
     def execute_input(self):
         if self.pending and not self.stored_answer:
@@ -150,7 +155,12 @@ class DeviceModel:
         if outcome in (Outcome.SESSION_OPENED, Outcome.SESSION_MISMATCH):
             previous = (sent.generation, session - (outcome is Outcome.SESSION_OPENED))
             expected = (self.own_session, (self.own_session[0] + 1, 0))
-            self.is_takeover_known |= self.own_session[1] > 0 and previous not in expected
+            if self.CLASS_INDEX == 1 and previous[1] == 0:
+                # A train's rotation shows a takeover only by the refusal of its continuation.
+                is_known = outcome is Outcome.SESSION_MISMATCH and sent.session == 0
+            else:
+                is_known = previous not in expected
+            self.is_takeover_known |= self.own_session[1] > 0 and is_known
         self.handle_answer(sent, outcome, height, decision)
         if outcome is Outcome.SESSION_OPENED:
             self.own_session, self.is_takeover_known = (sent.generation, session), False

@@ -28,6 +28,8 @@ def build_topology(lengths_m):
 class PythonTrain:
     def make_call(self, name, *numbers):
         result = getattr(self, name)(*numbers)
+        if self.planner:
+            self.planner.confirm_sessions()
         rows = []
         for area, train in enumerate(self.trains):
             if self.planner and (is_stopping := self.planner.find_stop_to_store(area)) is not None:

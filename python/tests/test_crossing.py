@@ -6,7 +6,7 @@ import pytest
 from mock_replicas import ManualClock, certify_input, create_context, derive_keys
 from scripted_trains import build_topology
 
-from vumara.area_train import AreaTrain
+from vumara.area_train import AreaTrain, SessionId
 from vumara.borsh import decode_value, encode_value
 from vumara.crossing import Planner
 from vumara.device import PROBE_SESSION
@@ -382,6 +382,26 @@ def test_restored_deregistration_is_sent_unless_the_train_holds_a_block(segments
     assert script.get_requests() == [None, expected]
 
 
+@pytest.mark.parametrize(
+    ("sessions", "segments", "expected"),
+    [([0], (0,), Deregister()), ([0, 0], (), Deregister()), ([0, 0], (0,), Enter((0,), 0))],
+)
+def test_deregistration_spares_the_blocks_of_a_process_that_has_taken_over(
+    script, sessions, segments, expected
+):
+    script.planner.request_path([], [])
+    script.accept_request(0)
+    script.planner.register_path(PATH[1:2])
+    script.accept_request(0)
+    train = script.trains[1]
+    train.replace_keys(dataclasses.replace(train.keys, generation=1))
+    for session in sessions:
+        certify_input(train, outcome=SessionOutcome.SESSION_MISMATCH, session=session)
+        script.planner.request_path(PATH[1:3], [1])
+    script.certify_reply(1, Described(), segments)
+    assert script.get_requests()[1] == expected
+
+
 def test_path_without_a_held_segment_releases_nothing(script):
     script.planner.request_path(PATH[2:], [2])
     assert script.get_requests() == [None, Move((0, 2, 4), 0)]
@@ -454,6 +474,41 @@ def test_block_under_the_rear_permits_nothing_after_a_takeover(script, is_notice
     assert script.list_permitted(PATH[1:3]) == []
 
 
+@pytest.mark.parametrize(
+    ("generation", "sessions", "is_kept"),
+    [(1, [0], True), (8, [0], True), (1, [1], False), (1, [0, 0], False)],
+)
+def test_block_under_the_rear_outlasts_new_keys_only_without_a_takeover(
+    script, generation, sessions, is_kept
+):
+    script.obtain_path()
+    script.clock.now_ms += 21_000
+    train = script.trains[1]
+    train.replace_keys(dataclasses.replace(train.keys, generation=generation))
+    # A second answer with session 0 refuses the continuation.
+    for session in sessions:
+        certify_input(train, outcome=SessionOutcome.SESSION_MISMATCH, session=session)
+    script.certify_reply(1, Described(), (0, 2, 4))
+    script.planner.request_path(PATH[1:], [3])
+    script.accept_request(1)
+    assert script.list_permitted(PATH[2:3]) == PATH[2:]
+    assert script.list_permitted(PATH[1:3]) == PATH[1:] * is_kept
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/stored-sessions.md")
+def test_train_that_restarts_with_new_keys_leaves_a_dead_area():
+    script = Script((None, None))
+    train = script.trains[1]
+    script.planner.restore_blocks(0, [HeldBlock(2, Detection.UNKNOWN, None, False, False)])
+    script.planner.restore_session(1, SessionId(train.cluster.epoch, 0, 1))
+    train.replace_keys(dataclasses.replace(train.keys, generation=1))
+    script.open_session(1, (0, 2, 4))
+    script.clock.now_ms += 1_000
+    script.planner.request_path(PATH[1:], [3])
+    script.accept_request(1)
+    assert script.list_permitted(PATH[1:3]) == PATH[1:]
+
+
 def test_process_that_one_area_has_fenced_opens_no_session_in_another():
     script = Script(((0,), None))
     probe, mismatch = script.trains[0]._start_probe(), SessionOutcome.SESSION_MISMATCH
@@ -463,11 +518,51 @@ def test_process_that_one_area_has_fenced_opens_no_session_in_another():
     assert script.trains[1].pending.input.session == PROBE_SESSION
 
 
-@pytest.mark.xfail(strict=True, reason="only a probe every few seconds shows the takeover")
 def test_process_that_has_not_noticed_a_takeover_confirms_its_session_before_a_late_open():
     script = Script(((0,), None))
     script.clock.now_ms += 12_000
     certify_input(script.trains[1], outcome=SessionOutcome.SESSION_MISMATCH, session=1)
+    assert script.trains[1].pending.input.session == PROBE_SESSION
+
+
+@pytest.mark.parametrize(
+    ("other_session", "expected"), [(1, 1), (2, PROBE_SESSION), (None, 1)], ids=str
+)
+def test_late_open_follows_a_confirmation_or_its_timeout(other_session, expected):
+    script, mismatch = Script(((0,), None)), SessionOutcome.SESSION_MISMATCH
+    other, train = script.trains
+    script.clock.now_ms += 1_000
+    earlier_probe = other._start_probe()
+    script.clock.now_ms += 1
+    certify_input(train, outcome=mismatch, session=1)
+    certify_input(other, sent=earlier_probe, outcome=mismatch, session=1)
+    assert script.planner.confirm_sessions() == {0}
+    probe = other.poll_probe()
+    assert (probe.session, train.pending.input.session) == (PROBE_SESSION, PROBE_SESSION)
+    if other_session is None:
+        script.clock.now_ms += 5_000
+    else:
+        certify_input(other, sent=probe, outcome=mismatch, session=other_session)
+    assert script.planner.confirm_sessions() == set()
+    assert train.pending.input.session == expected
+
+
+def test_late_open_that_follows_the_stored_session_needs_no_confirmation():
+    script = Script(((0,), None))
+    train = script.trains[1]
+    script.planner.restore_session(1, SessionId(train.cluster.epoch, 0, 3))
+    script.clock.now_ms += 12_000
+    certify_input(train, outcome=SessionOutcome.SESSION_MISMATCH, session=3)
+    assert train.pending.input.session == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/late-opens.md")
+def test_process_that_is_cut_off_from_its_sessions_fences_no_successor():
+    script = Script(((0,), None))
+    script.clock.now_ms += 12_000
+    certify_input(script.trains[1], outcome=SessionOutcome.SESSION_MISMATCH, session=1)
+    script.clock.now_ms += 60_000
+    script.planner.confirm_sessions()
     assert script.trains[1].pending.input.session == PROBE_SESSION
 
 

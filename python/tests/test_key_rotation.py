@@ -58,14 +58,7 @@ def test_executed_registration_is_repeated_as_a_move(
     assert decode_value(Request, train.pending.input.payload) == expected
 
 
-OPEN_BUG = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/bug-skipped-generation-counts-as-takeover.md",
-)
-
-
-@pytest.mark.parametrize("generation", [1, pytest.param(8, marks=OPEN_BUG)])
+@pytest.mark.parametrize("generation", [1, 8])
 def test_rotation_keeps_the_permission(train, generation):
     train.send_move(PATH)
     certify_input(train, encode_reply(), height=3)
@@ -73,3 +66,15 @@ def test_rotation_keeps_the_permission(train, generation):
     certify_input(train, outcome=SessionOutcome.SESSION_MISMATCH, session=0, height=4)
     certify_input(train, encode_reply(Described()), height=5)
     assert train.get_permitted_path(PATH[:1])
+
+
+@pytest.mark.parametrize("generation", [1, 8])
+def test_refused_continuation_ends_the_permission(train, generation):
+    train.send_move(PATH)
+    certify_input(train, encode_reply(), height=3)
+    train.replace_keys(dataclasses.replace(train.keys, generation=generation))
+    for height in (4, 5):
+        certify_input(train, outcome=SessionOutcome.SESSION_MISMATCH, session=0, height=height)
+    assert train.pending.input.reference_height != 0xC047_0000_0000_0001
+    certify_input(train, encode_reply(Described()), height=6)
+    assert not train.get_permitted_path(PATH[:1])

@@ -90,8 +90,6 @@ class AreaState:
     deregistration: Deregistration | None = None
     stored_session: SessionId | None = None
     """The session that the restored state belongs to, until this process has opened one."""
-    opened_session: SessionId | None = None
-    """The last one of this process whose answer the planner has handled."""
     deferred_registration: Register | None = None
     """The area's share of the application's registration, while it waits for `deregistration`."""
     part_state: PartState = PartState.OBSTRUCTED

@@ -9,6 +9,7 @@ from .device import DeviceContext, PendingInput
 from .movement import Enter, Request, TrainReply
 from .permission import Lease
 from .train import BaseTrain
+from .voter import Certificate
 from .wire import Answer, SessionOutcome
 
 
@@ -31,6 +32,11 @@ class AreaTrain(BaseTrain):
         """Called with each other certified reply."""
         self.handle_recovery: Callable[[], None] = lambda: None
         """Called when the area has begun an epoch."""
+        self.handle_takeover: Callable[[], None] = lambda: None
+        """Called when the answer to an open shows that another process has had a session."""
+        self.defer_open: Callable[[SessionId], bool] = lambda _: False
+        """Takes the session that the first open would end. If true, that awaits `resume_open`."""
+        self._deferred_open: tuple[PendingInput, Certificate] | None = None
         self.reply_count = 0
         """How many replies were certified, also to superseded requests."""
         self.opened_session: SessionId | None = None
@@ -58,10 +64,38 @@ class AreaTrain(BaseTrain):
         self._lease = self._application_lease
         self._send_request(request)
 
+    def abandon_request(self) -> None:
+        """Keep the session that is opening from getting the unanswered request."""
+        self.request, self._is_deferred = None, False
+
     def begin_epoch(self, cluster: Cluster) -> None:
         """Open a session in the epoch of `cluster`, and tell the planner."""
         super().begin_epoch(cluster)
         self.handle_recovery()
+
+    @property
+    def has_deferred_open(self) -> bool:
+        """Whether the first open awaits `resume_open`."""
+        return self._deferred_open is not None and self._deferred_open[0] is self.pending
+
+    def resume_open(self) -> None:
+        """Send the open of `has_deferred_open`."""
+        assert self._deferred_open is not None
+        super()._handle_certificate(*self._deferred_open)
+
+    def _handle_certificate(self, answered: PendingInput, certificate: Certificate) -> None:
+        answer = certificate.answer
+        is_first = self.opened_session is None and not self._is_fenced(answer)
+        if is_first and answer.outcome == SessionOutcome.SESSION_MISMATCH:
+            current = SessionId(self.cluster.epoch, self.keys.generation, answer.session)
+            if self.has_deferred_open or self.defer_open(current):
+                self._deferred_open = answered, certificate
+                return
+        super()._handle_certificate(answered, certificate)
+
+    def _handle_takeover(self) -> None:
+        super()._handle_takeover()
+        self.handle_takeover()
 
     def _convert_registration(self, path: tuple[int, ...]) -> Request:
         return Enter(path, 0)

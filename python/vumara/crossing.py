@@ -30,6 +30,8 @@ from .permission import BlockPermission, list_permitted_blocks
 Parts = dict[int, list[int]]
 """By area, in the order in which the stretch enters them, the indexes of its missing segments."""
 
+CONFIRMATION_TIMEOUT_MS = 5_000
+"""How long a late first open waits for another area, which may be dead."""
 _READY_STATES = (PartState.READY, PartState.CLAIMED)
 _OBSTRUCTED_STATES = (PartState.OBSTRUCTED, PartState.HELD)
 
@@ -57,6 +59,8 @@ class Planner:
             train.handle_reply = functools.partial(self._handle_reply, index)
             train.handle_superseded_reply = self.areas[index].record_stops
             train.handle_recovery = functools.partial(self._handle_recovery, index)
+            train.handle_takeover = functools.partial(self._handle_takeover, index)
+            train.defer_open = functools.partial(self._defer_open, index)
         self.path: tuple[NetworkSegment, ...] = ()
         # `None` for a registration, and before the first request.
         self._marks: frozenset[int] | None = None
@@ -67,6 +71,9 @@ class Planner:
         self._part_segments: dict[int, tuple[int, ...]] = {}
         self._is_attempt_open = False
         self._has_stored_sessions = False
+        self._last_reply_area = 0
+        # By area with a deferred open: the area that must confirm its session, and since when.
+        self._confirmations: dict[int, tuple[int, int]] = {}
 
     @property
     def is_moving(self) -> bool:
@@ -151,11 +158,51 @@ class Planner:
         """End the first opens if an area has fenced the train. They would fence a later process."""
         trains = [area.train for area in self.areas.values()]
         if any(train.is_fenced for train in trains):
+            self._invalidate_known_blocks()
             for train in trains:
-                # The later process may begin another journey.
-                train.permission.invalidate_known_blocks()
                 if train.reply is None and not train.is_fenced:
                     train.fence_session()
+
+    def _handle_takeover(self, index: int) -> None:
+        """A pending deregistration counts as restored, unless it is the newest request."""
+        self._invalidate_known_blocks()
+        area = self.areas[index]
+        if area.deregistration and (self.path or not self.is_moving):
+            area.deregistration, area.has_answered = Deregistration.RESTORED, False
+            area.unanswered_since_ms = None
+            area.train.abandon_request()
+
+    def _invalidate_known_blocks(self) -> None:
+        """Act on a takeover, since the other process may begin another journey."""
+        for area in self.areas.values():
+            area.train.permission.invalidate_known_blocks()
+
+    def confirm_sessions(self) -> set[int]:
+        """Send the deferred opens that are due, and return the areas that the others wait for."""
+        self.spread_fence()
+        for index, (other_index, since_ms) in list(self._confirmations.items()):
+            train, other = self.areas[index].train, self.areas[other_index].train
+            is_confirmed = other.confirmed_ms is not None and other.confirmed_ms >= since_ms
+            is_expired = train.read_clock_ms() >= since_ms + CONFIRMATION_TIMEOUT_MS
+            if train.has_deferred_open and not is_confirmed and not is_expired:
+                other.request_probe()
+                continue
+            del self._confirmations[index]
+            if train.has_deferred_open:
+                train.resume_open()
+        return {other_index for other_index, _ in self._confirmations.values()}
+
+    def _defer_open(self, index: int, current: SessionId) -> bool:
+        """Defer a late first open if the `current` session of its area may be a later process's."""
+        now_ms = self.areas[index].train.read_clock_ms()
+        if (
+            current.number == 0
+            or current == self.get_last_session(index)
+            or self.is_starting(now_ms)
+        ):
+            return False
+        self._confirmations[index] = self._last_reply_area, now_ms
+        return True
 
     def _replace_path(self, path: Sequence[NetworkSegment], marks: frozenset[int] | None) -> None:
         self._drop_abandoned_segments(path)
@@ -222,11 +269,6 @@ class Planner:
     def _check_stored_session(self, area: AreaState, reply: TrainReply) -> None:
         """The journey is the same if the area's first session directly follows the stored one."""
         stored, opened, area.stored_session = area.stored_session, area.train.opened_session, None
-        last, area.opened_session = area.opened_session, opened
-        if last and opened and last[:2] == opened[:2] and opened.number > last.number + 1:
-            for state in self.areas.values():
-                if state is not area:
-                    state.train.permission.invalidate_known_blocks()
         if stored is None or opened is None:
             return
         if stored == opened._replace(number=opened.number - 1):
@@ -240,6 +282,7 @@ class Planner:
     def _handle_reply(self, index: int, reply: TrainReply) -> None:
         area, parts = self.areas[index], self._part_segments
         self._check_stored_session(area, reply)
+        self._last_reply_area = index
         is_new = area.deregistration is Deregistration.REQUESTED
         if is_new and area.train.request == Deregister() and reply.outcome != Described():
             for state in self.areas.values():

@@ -75,6 +75,9 @@ class Device(ABC):
         self.certificate: Certificate | None = None
         """The newest certified answer."""
         self.pending: PendingInput | None = None
+        self.confirmed_ms: int | None = None
+        """When the last input was created whose answer has shown the session to be current."""
+        self._is_probe_requested = False
         self._clock = context.clock
         self._heights = context.heights
         self._layout_tag = context.layout_digest[:LAYOUT_TAG_SIZE]
@@ -250,7 +253,9 @@ class Device(ABC):
         now_ms, is_sensor = self._clock(), self._INPUT_KIND is InputKind.REPORT
         if not self.is_open:
             return None
-        if self.pending is None:
+        if self._is_probe_requested:
+            self._is_probe_requested = False
+        elif self.pending is None:
             if is_sensor or not self._heights.claim_refresh(now_ms):
                 return None
             # An answer can take longer than the interval between two probes.
@@ -266,6 +271,10 @@ class Device(ABC):
         self._probe_at_ms = now_ms + PROBE_INTERVAL_MS
         return self._start_probe()
 
+    def request_probe(self) -> None:
+        """Make a probe due, unless one is unanswered."""
+        self._is_probe_requested = not self._probes
+
     def _start_probe(self) -> Input:
         probe = self._create_open(PROBE_SESSION)
         probe.last_sent_ms = probe.first_sent_ms
@@ -280,6 +289,12 @@ class Device(ABC):
             if certificate := self._count_frame(sent.voter, replica, frame_type, body):
                 answer = certificate.answer
                 self._heights.record_answer(self._clock(), sent.first_sent_ms, answer.height)
+                is_probe = (
+                    sent in self._probes and answer.outcome == SessionOutcome.SESSION_MISMATCH
+                )
+                is_executed = answer.outcome == SessionOutcome.EXECUTED
+                if is_executed or (is_probe and answer.session == self._session):
+                    self.confirmed_ms = sent.first_sent_ms
                 if sent is self.pending:
                     self._handle_certificate(sent, certificate)
                 elif sent.input.kind is not InputKind.OPEN:
@@ -361,8 +376,10 @@ class Device(ABC):
             previous = (self.keys.generation, answer.session)
         else:
             return
-        if (own := self._own_session) and previous > own and previous != (own[0] + 1, 0):
-            self._is_taken_over = True
+        if (own := self._own_session) and previous > own:
+            # A train continues its session into any generation, which fails after a takeover.
+            is_next = self._CAN_CONTINUE_SESSION or previous[0] == own[0] + 1
+            self._is_taken_over |= previous[1] > 0 or not is_next
 
     def _count_frame(
         self, voter: Voter, replica: int, frame_type: int, body: bytes
@@ -396,6 +413,8 @@ class Device(ABC):
         self._probes.clear()
         self._superseded.clear()
         self.certificate = certificate
+        if answer.outcome == SessionOutcome.SESSION_MISMATCH:
+            self._is_taken_over |= self._find_continuation(answered.input.session) is not None
         self._session, self._session_margin = answer.session, DELAYED_OPEN_MARGIN
         self._detect_takeover(answer)
         if self._is_taken_over and answered.input.kind is InputKind.OPEN:
@@ -489,12 +508,19 @@ class Device(ABC):
         self._notified, self._urgently_notified = NotifiedHeight(), NotifiedHeight()
         self.pending = self._create_open(self._session)
 
+    def _find_continuation(self, session: int) -> int | None:
+        """Return the nonce with which an open of `session` continues this process's session."""
+        own, may_continue = (
+            self._own_session,
+            self._CAN_CONTINUE_SESSION and not self._is_taken_over,
+        )
+        if may_continue and session == 0 and own and own[0] < self.keys.generation:
+            return CONTINUATION_PREFIX << 48 | own[0] << 32 | own[1]
+        return None
+
     def _create_open(self, session: int) -> PendingInput:
-        device, generation, own = self.keys.device, self.keys.generation, self._own_session
-        nonce = secrets.randbits(64)
-        # A skipped generation may hide a takeover, after which replicas ignore the continuation.
-        if self._CAN_CONTINUE_SESSION and session == 0 and own and own[0] < generation:
-            nonce = CONTINUATION_PREFIX << 48 | own[0] << 32 | own[1]
+        device, generation = self.keys.device, self.keys.generation
+        nonce = self._find_continuation(session) or secrets.randbits(64)
         sent = Input(device, generation, InputKind.OPEN, 0, session, 0, nonce, self._layout_tag)
         return self._create_pending(sent, self._clock())
 

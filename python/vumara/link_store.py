@@ -120,6 +120,7 @@ class LinkWriter:
         self._written_train_files: dict[Path, bytes | None] = {}
         self._executor = ThreadPoolExecutor(1, "link-store")
         self._last_write: Future[None] | None = None
+        self._last_blocks_write: Future[None] | None = None
         self._retry_at_ms = 0
         self._last_warnings: set[str] = set()
 
@@ -155,6 +156,12 @@ class LinkWriter:
         encoding = encode_value(tuple[HeldBlock, ...], blocks)
         content = compute_hash(BLOCKS_LABEL, encoding) + encoding if blocks else None
         self._save_train_file(file, content, now_ms)
+        self._last_blocks_write = self._last_write
+
+    def wait_for_blocks(self) -> None:
+        """Wait until the write of each earlier `save_blocks` has succeeded or failed."""
+        if self._last_blocks_write:
+            self._last_blocks_write.result()
 
     def _save_train_file(self, file: Path, content: bytes | None, now_ms: int) -> None:
         if (file, content) not in self._train_files.items():
@@ -182,7 +189,9 @@ class LinkWriter:
 
     def _write_files(self) -> None:
         errors: dict[str, OSError] = {}
-        for file, content in self._train_files.copy().items():
+        # A stored session validates the stored blocks, so it must follow them.
+        files = sorted(self._train_files.copy().items(), key=lambda it: it[0].suffix != ".blocks")
+        for file, content in files:
             if (file, content) not in self._written_train_files.items():
                 self._written_train_files.pop(file, None)
                 try:

@@ -16,7 +16,13 @@ from .crossing import NetworkBlock, Planner
 from .device import Clock
 from .errors import ConfigError, EncodingError
 from .layout import compute_distance_m
-from .link_store import find_stop_file, has_stop_file, read_blocks_file, read_session_file
+from .link_store import (
+    LinkWriter,
+    find_stop_file,
+    has_stop_file,
+    read_blocks_file,
+    read_session_file,
+)
 from .movement import MAX_PATH_LENGTH, HeldBlock, TrainReply
 from .network import Area, Network, NetworkSegment
 from .train import collect_marks
@@ -27,6 +33,8 @@ EPOCH_CHECK_DURATION_MS = 3_000
 
 
 class _AreaClient(Client):
+    journey_writer: LinkWriter
+    """Stores the blocks and the sessions. All areas share it, which orders their writes."""
     _stop_file: Path | None = None
     _has_saved_stop = False
     _saved_deregistration: SessionId | None = None
@@ -75,13 +83,13 @@ class _AreaClient(Client):
         if self._stop_file and session != self._saved_deregistration:
             self._saved_deregistration = session
             file = self._stop_file.with_suffix(".deregistration")
-            self._link_writer.save_session(file, session, self._clock())
+            self.journey_writer.save_session(file, session, self._clock())
 
     def save_session(self, session: SessionId | None) -> None:
         """Store the last `session` that this process has opened, if any."""
         if self._stop_file and session not in (None, self._saved_session):
             file, self._saved_session = self._stop_file.with_suffix(".session"), session
-            self._link_writer.save_session(file, session, self._clock())
+            self.journey_writer.save_session(file, session, self._clock())
 
     def save_stop(self, is_stopping: bool | None) -> None:
         """Store whether the area is stopping that train, unless that is unknown."""
@@ -95,7 +103,7 @@ class _AreaClient(Client):
         """Store the last known state of that train's `blocks`."""
         if self._stop_file and blocks != self._saved_blocks:
             file, self._saved_blocks = self._stop_file.with_suffix(".blocks"), blocks
-            self._link_writer.save_blocks(file, blocks, self._clock())
+            self.journey_writer.save_blocks(file, blocks, self._clock())
 
 
 class NetworkTrain:
@@ -134,7 +142,9 @@ class NetworkTrain:
                 raise ConfigError(f"keys has no entry for train {train} in any area")
             self._resources = stack.pop_all()
         self._planner = Planner(self._trains, [area.topology for area in network.areas])
+        self._journey_writer = self._clients[min(self._trains)]._link_writer
         for area, client in enumerate(self._clients):
+            client.journey_writer = self._journey_writer
             # A stop also applies if the key file has lost the area's section.
             if client.load_stop(train):
                 self._planner.restore_stop(area)
@@ -186,7 +196,9 @@ class NetworkTrain:
         if not path:
             raise EncodingError("path of a registration must not be empty")
         self._planner.register_path(self._check_path(path))
+        # Only a poll sends it. No later process may find the last journey's blocks.
         self._save_blocks()
+        self._journey_writer.wait_for_blocks()
         self._has_requested = True
 
     def send_move(
@@ -229,8 +241,7 @@ class NetworkTrain:
 
     def poll(self, timeout_s: float = 0.0) -> None:
         """Send what is due and process what has arrived, blocking for at most `timeout_s`."""
-        self._planner.spread_fence()
-        needed_areas = {area for area, _ in self._planner.path}
+        needed_areas = self._planner.confirm_sessions() | {area for area, _ in self._planner.path}
         if not self._has_requested:
             needed_areas.update(self._trains)
         for area, train in self._trains.items():

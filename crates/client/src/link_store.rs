@@ -5,8 +5,8 @@
 //! Each has its own file, which is written atomically after its predecessor. So processes that
 //! share a directory need no lock, and none can shorten the chain that another has stored.
 //!
-//! A thread writes and syncs the files, and only closing the client waits for it. A failed write is
-//! retried every second. A console continues with the links before a damaged file.
+//! A thread writes and syncs the files, and only a [`WriteBarrier`] and closing the client wait for it. A
+//! failed write is retried every second. A console continues with the links before a damaged file.
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -72,6 +72,34 @@ enum PendingWrite {
     },
 }
 
+enum WriterMessage {
+    Write(PendingWrite),
+    /// The writer drops it once it has handled the earlier messages.
+    Signal(Sender<()>),
+    Wait(WriteBarrier),
+}
+
+/// Completes when several stores have no file of blocks that an earlier [`LinkStore::save_blocks`] has
+/// replaced, unless its deletion has failed.
+pub struct WriteBarrier(Receiver<()>);
+
+impl WriteBarrier {
+    /// Follows the blocks that `stores` have been given so far.
+    pub fn new(stores: &[LinkStore]) -> io::Result<Self> {
+        let (signal, receiver) = mpsc::channel();
+        let stores = stores.iter().filter(|it| it.has_queued_blocks);
+        for (sender, _) in stores.filter_map(|it| it.writer.as_ref()) {
+            send_to_writer(sender, WriterMessage::Signal(signal.clone()))?;
+        }
+        Ok(Self(receiver))
+    }
+
+    /// Blocks until it has completed.
+    pub fn wait(self) {
+        _ = self.0.recv();
+    }
+}
+
 /// The directory of one [`Client`]'s links and manifests. Dropping it waits for the last write.
 pub struct LinkStore {
     directory: PathBuf,
@@ -83,8 +111,9 @@ pub struct LinkStore {
     /// What the writer was last given for each train, and each extension of a marker's file.
     saved_markers: BTreeMap<(DeviceId, &'static str), Option<Vec<u8>>>,
     saved_blocks: BTreeMap<DeviceId, Vec<HeldBlock>>,
+    has_queued_blocks: bool,
     /// Starts with the first write.
-    writer: Option<(Sender<PendingWrite>, JoinHandle<()>)>,
+    writer: Option<(Sender<WriterMessage>, JoinHandle<()>)>,
 }
 
 impl LinkStore {
@@ -117,6 +146,7 @@ impl LinkStore {
             saved_number: client.get_cluster().configuration_number,
             saved_markers: BTreeMap::new(),
             saved_blocks: BTreeMap::new(),
+            has_queued_blocks: false,
             writer: None,
         };
         let result = result.and(store.load_links(client));
@@ -277,10 +307,21 @@ impl LinkStore {
         }
         self.saved_blocks.insert(train, blocks.clone());
         let path = self.get_train_path(client, train, "blocks");
+        self.has_queued_blocks = true;
         self.queue_write(client, PendingWrite::Blocks { path, blocks })
     }
 
+    /// Makes all later writes follow `barrier`. Call it before storing a new session, which validates
+    /// the stored blocks of every area.
+    pub fn queue_barrier(&mut self, client: &Client, barrier: WriteBarrier) -> io::Result<()> {
+        self.send_message(client, WriterMessage::Wait(barrier))
+    }
+
     fn queue_write(&mut self, client: &Client, write: PendingWrite) -> io::Result<()> {
+        self.send_message(client, WriterMessage::Write(write))
+    }
+
+    fn send_message(&mut self, client: &Client, message: WriterMessage) -> io::Result<()> {
         let (sender, _) = match &mut self.writer {
             Some(writer) => writer,
             None => {
@@ -293,7 +334,7 @@ impl LinkStore {
                 (self.writer).insert((sender, builder.spawn(move || writer.run(&receiver))?))
             }
         };
-        sender.send(write).map_err(io::Error::other)
+        send_to_writer(sender, message)
     }
 
     /// Fails while the sensors of `client` may not report.
@@ -311,6 +352,10 @@ impl LinkStore {
         );
         Err(ConfigError::new(&self.directory, message))
     }
+}
+
+fn send_to_writer(sender: &Sender<WriterMessage>, message: WriterMessage) -> io::Result<()> {
+    (sender.send(message)).map_err(|_| io::Error::other("the link-store thread has ended"))
 }
 
 fn load_statements(directory: &Path, client: &mut Client) -> Result<(), ConfigError> {
@@ -347,11 +392,13 @@ struct Writer {
 }
 
 impl Writer {
-    fn run(&self, receiver: &Receiver<PendingWrite>) {
+    fn run(&self, receiver: &Receiver<WriterMessage>) {
         let (mut writes, mut is_open, mut last_warning) = (VecDeque::new(), true, None);
         while is_open {
             match receiver.recv_timeout(RETRY_INTERVAL) {
-                Ok(write) => {
+                Ok(WriterMessage::Signal(signal)) => drop(signal),
+                Ok(WriterMessage::Wait(barrier)) => barrier.wait(),
+                Ok(WriterMessage::Write(write)) => {
                     if let PendingWrite::Blocks { path, .. } = &write {
                         // An earlier write may be failing. This one reports its own error.
                         _ = remove_stored_file(path);

@@ -302,6 +302,22 @@ impl<T: Tally> Session<T> {
         self.send_open(now, outbox);
     }
 
+    /// Adopts the `number` of a `SessionMismatch`, but leaves the open to [`Self::resume_open`].
+    pub(crate) fn defer_open(&mut self, number: u32) {
+        (self.number, self.number_source) = (number, NumberSource::Answer);
+        self.outstanding.clear();
+    }
+
+    pub(crate) fn has_deferred_open(&self) -> bool {
+        self.status == SessionStatus::Opening && self.outstanding.is_empty()
+    }
+
+    pub(crate) fn resume_open(&mut self, now: Micros, outbox: &mut Outbox) {
+        if self.has_deferred_open() {
+            self.send_open(now, outbox);
+        }
+    }
+
     pub(crate) fn retry_refused_layout(&mut self, now: Micros, outbox: &mut Outbox) {
         if self.status == SessionStatus::LayoutMismatch {
             self.send_open(now, outbox);
@@ -349,10 +365,13 @@ impl<T: Tally> Session<T> {
         self.transmit_input(now, input, Ticket::OPEN, outbox);
     }
 
+    fn is_train(&self) -> bool {
+        matches!(self.handle, DeviceHandle::Train(_))
+    }
+
     /// Returns `own_session` if the next open rotates a train's keys, and so need not withhold blocks.
     fn find_continued_session(&self) -> Option<(u16, u32)> {
-        // A skipped generation may hide a takeover, after which replicas ignore the continuation.
-        let may_continue = matches!(self.handle, DeviceHandle::Train(_)) && self.number == 0;
+        let may_continue = self.is_train() && self.number == 0 && !self.is_taken_over;
         (self.own_session).filter(|own| may_continue && own.0 < self.keys.generation)
     }
 
@@ -594,8 +613,14 @@ impl<T: Tally> Session<T> {
             _ => return false,
         };
         let previous = (self.keys.generation, previous_number);
-        self.is_taken_over |= (self.own_session)
-            .is_some_and(|own| previous > own && previous != (own.0.saturating_add(1), 0));
+        // A train continues its session into any later generation, which replicas refuse after a takeover.
+        let is_rotation = |own_generation: u16| {
+            previous.1 == 0 && (self.is_train() || previous.0 == own_generation.saturating_add(1))
+        };
+        let is_refused =
+            outcome == Outcome::SessionMismatch && self.find_continued_session().is_some();
+        self.is_taken_over |= is_refused
+            || (self.own_session).is_some_and(|own| previous > own && !is_rotation(own.0));
         self.is_taken_over
     }
 

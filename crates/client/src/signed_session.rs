@@ -6,7 +6,7 @@ use vumara_protocol::frame::AnswerFrame;
 use vumara_protocol::prefetch::prefetch_value;
 use vumara_protocol::{
     Answer, AnswerCertificate, AnswerProof, DeviceKeys, Digest, MATCH_QUORUM,
-    MAX_MERKLE_PATH_LENGTH, ReplicaId, ReplicaMask,
+    MAX_MERKLE_PATH_LENGTH, Outcome, ReplicaId, ReplicaMask,
 };
 
 use crate::monitor::AnsweredBatch;
@@ -53,6 +53,10 @@ pub(crate) struct SignedSession {
     session: Session<AnswerTally>,
     certified: CertifiedAnswer,
     max_decision_bytes: usize,
+    /// Until a session opens, an open that would end another awaits [`Session::resume_open`].
+    pub(crate) defers_open: bool,
+    /// When the last input was first sent whose answer has shown the session to be current.
+    pub(crate) confirmed_us: Micros,
 }
 
 impl Deref for SignedSession {
@@ -80,6 +84,8 @@ impl SignedSession {
             session: Session::new(handle, group, keys),
             certified: CertifiedAnswer::default(),
             max_decision_bytes,
+            defers_open: false,
+            confirmed_us: 0,
         }
     }
 
@@ -169,8 +175,12 @@ impl SignedSession {
             height,
             ..
         } = certificate.answer;
+        let is_confirmed = self.is_confirmed_by(outcome, session);
+        if is_confirmed {
+            self.confirmed_us = self.probes[index].first_sent_us;
+        }
         Ok(Some(Certification::Probe {
-            is_confirmed: self.is_confirmed_by(outcome, session),
+            is_confirmed,
             abandoned: (self.settle_probe(now, index, outcome, session, height, outbox))
                 .map(Box::new),
         }))
@@ -255,6 +265,14 @@ impl SignedSession {
             (height, batch_time_ms),
             &mut outbox.events,
         );
+        match outcome {
+            Outcome::Executed => self.confirmed_us = settled.first_sent_us,
+            Outcome::SessionOpened => self.defers_open = false,
+            Outcome::SessionMismatch if self.defers_open && session > 0 => {
+                return self.defer_open(session);
+            }
+            _ => {}
+        }
         self.apply_outcome(now, outcome, session, outbox);
     }
 }

@@ -1,5 +1,7 @@
 //! The client adopts the epoch of a manifest that 2 recovery keys have signed, and no other.
 
+#[path = "support/network.rs"]
+mod network;
 mod support;
 
 use std::collections::BTreeSet;
@@ -9,10 +11,11 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 
+use network::{MockNetwork, create_description};
 use support::*;
 use vumara_authority::{
     Command, Encoding, Parameters, Request, RestrictionId, SegmentId, SensorState, SwitchCommand,
-    SwitchDetection, SwitchReply, TrainId, TrainReply,
+    SwitchDetection, SwitchReply, TrainId,
 };
 use vumara_change::{Amendment, Link, ReplicaAddresses, SignedLink};
 use vumara_client::{
@@ -120,13 +123,6 @@ fn recover_cluster(mock: &mut MockCluster, config: &ClusterConfig) {
 
 fn recover_default_cluster(mock: &mut MockCluster) {
     recover_cluster(mock, &create_config(mock, NEW_EPOCH, 0));
-}
-
-fn create_description(segments: &[u32]) -> TrainReply {
-    TrainReply {
-        outcome: vumara_authority::Outcome::Described,
-        ..create_grant(segments)
-    }
 }
 
 fn refuse_last_open(mock: &mut MockCluster, outcome: Outcome, session: u32) {
@@ -744,45 +740,6 @@ fn a_device_whose_key_the_new_epoch_lacks_does_not_disturb_its_gateway() {
     ));
     let statuses = mock.client.get_replica_statuses();
     assert!((statuses.iter()).all(|it| it.device_without_key == Some(DeviceId(1))));
-}
-
-/// A network client with two areas, whose clients the mocks drive.
-struct MockNetwork {
-    client: NetworkClient,
-    mocks: [MockCluster; 2],
-    now: u64,
-}
-
-impl MockNetwork {
-    fn new() -> Self {
-        let create_mock = |index| MockCluster::without_group(ROSTER, ClusterId([index; 16]));
-        let areas = [0, 1].map(|index| Area {
-            name: format!("area-{index}"),
-            cluster_id: [index; 16],
-            layout: Arc::new(Layout::straight_line(2)),
-        });
-        let clients = [0, 1].map(|it| (create_mock(it).client, std::array::from_fn(get_address)));
-        let mocks = [0, 1].map(create_mock);
-        Self {
-            client: NetworkClient::new(Network::new(areas.into()).unwrap(), clients.into()),
-            now: mocks[0].now,
-            mocks,
-        }
-    }
-
-    /// Calls `drive` with the client of `area` in its mock, and then handles that client's events.
-    fn drive_area<T>(&mut self, area: u32, drive: impl FnOnce(&mut MockCluster) -> T) -> T {
-        let mock = &mut self.mocks[area as usize];
-        let client = self.client.get_area_client_mut(AreaId(area));
-        std::mem::swap(&mut mock.client, client);
-        mock.now = self.now;
-        mock.run_for(0);
-        let result = drive(mock);
-        self.now = mock.now;
-        std::mem::swap(&mut mock.client, client);
-        self.client.handle_timeout(self.now);
-        result
-    }
 }
 
 /// A train starts in area 1, and holds `old_segments` in the cut-off epoch of area 0. Returns whether

@@ -114,3 +114,37 @@ fn executed_registration_is_repeated_as_a_move_under_the_next_keys() {
         assert_eq!(mock.get_last_input().payload(), expected.encode());
     }
 }
+
+#[test]
+fn rotation_keeps_the_permission_unless_its_continuation_is_refused() {
+    for (generation, is_refused) in [(1, false), (8, false), (1, true), (8, true)] {
+        let mut mock = MockCluster::new();
+        let (train, path) = (mock.add_train(0), vec![SegmentId(0)]);
+        (mock
+            .client
+            .send_request(mock.now, train, &Request::Move { path, marks: 1 }))
+        .unwrap();
+        let mut reply = create_grant(&[0]);
+        mock.answer_last_input(&reply);
+        let keys = derive_keys(ROSTER.sensor_count, generation);
+        (mock
+            .client
+            .replace_keys(mock.now, DeviceHandle::Train(train), keys))
+        .unwrap();
+        mock.state_session(0);
+        if is_refused {
+            let refusal = Answer {
+                outcome: Outcome::SessionMismatch,
+                session: 0,
+                ..create_answer(&mock.get_last_input(), Vec::new())
+            };
+            mock.send_answer(&[4, 5, 6], &refusal);
+        }
+        let nonce = mock.get_last_input().header.reference_height;
+        assert_eq!(nonce != encode_continued_session(0, 1), is_refused);
+        reply.outcome = vumara_authority::Outcome::Described;
+        mock.answer_last_input(&reply);
+        let blocks = (mock.client).get_permitted_blocks(mock.now, train, &[SegmentId(0)]);
+        assert_eq!(blocks.is_empty(), is_refused, "generation={generation}");
+    }
+}

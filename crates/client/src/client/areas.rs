@@ -5,7 +5,7 @@ use vumara_crossing::AreaPermission;
 use vumara_protocol::DeviceId;
 
 use super::Client;
-use crate::{DeviceHandle, GroupId, Micros, SessionStatus, Ticket, TrainHandle};
+use crate::{DeviceHandle, GroupId, Micros, SessionId, SessionStatus, Ticket, TrainHandle};
 
 impl Client {
     pub(crate) fn is_dispatcher_taken_over(&self, dispatcher: crate::DispatcherHandle) -> bool {
@@ -24,8 +24,17 @@ impl Client {
         (self.trains[train.0 as usize].session).reopen_own_session(now, &mut self.outbox);
     }
 
+    /// Keeps the session that `train` is opening from getting its unanswered request.
+    pub(crate) fn abandon_request(&mut self, train: TrainHandle) {
+        self.trains[train.0 as usize].discard_deferred_input();
+    }
+
     pub(crate) fn is_train_fenced(&self, train: TrainHandle) -> bool {
         self.trains[train.0 as usize].session.is_fenced()
+    }
+
+    pub(crate) fn is_train_taken_over(&self, train: TrainHandle) -> bool {
+        self.trains[train.0 as usize].session.is_taken_over
     }
 
     /// Returns whether an answer has shown a fenced device since the last call.
@@ -41,6 +50,44 @@ impl Client {
             && !train.session.is_fenced()
         {
             train.session.fence(now, &mut self.outbox);
+        }
+    }
+
+    /// Makes an open of `train` that would end another session await [`Self::resume_open`].
+    pub(crate) fn defer_first_open(&mut self, train: TrainHandle) {
+        self.trains[train.0 as usize].session.defers_open = true;
+    }
+
+    pub(crate) fn has_deferred_open(&self, train: TrainHandle) -> bool {
+        self.trains[train.0 as usize].session.has_deferred_open()
+    }
+
+    pub(crate) fn resume_open(&mut self, now: Micros, train: TrainHandle) {
+        (self.trains[train.0 as usize].session).resume_open(now, &mut self.outbox);
+    }
+
+    /// Returns whether an input of `train` that was first sent at `since_us` or later has found its
+    /// session current. If not, it sends a probe, unless one is unanswered.
+    pub(crate) fn confirm_session(
+        &mut self,
+        now: Micros,
+        train: TrainHandle,
+        since_us: Micros,
+    ) -> bool {
+        let session = &mut self.trains[train.0 as usize].session;
+        let is_confirmed = session.confirmed_us >= since_us;
+        if !is_confirmed && session.status == SessionStatus::Open && session.probes.is_empty() {
+            session.send_probe(now, &mut self.outbox);
+        }
+        is_confirmed
+    }
+
+    /// Names the session `number` of `train` in this epoch, and under its present keys.
+    pub(crate) fn get_session_id(&self, train: TrainHandle, number: u32) -> SessionId {
+        SessionId {
+            epoch: self.cluster.epoch,
+            generation: self.get_key_generation(DeviceHandle::Train(train)),
+            number,
         }
     }
 

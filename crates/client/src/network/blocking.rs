@@ -19,7 +19,7 @@ use crate::blocking::{
 use crate::position::{list_occupied_segments, may_hide_overrun};
 use crate::{
     Certified, Event, LinkStore, Micros, ReplicaStatus, SessionStatus, Ticket, Transport,
-    read_monotonic_us,
+    WriteBarrier, read_monotonic_us,
 };
 
 /// What the areas answered during one call. It is no permission to move.
@@ -169,6 +169,10 @@ impl NetworkTrainClient {
         for area in self.client.get_network().area_ids() {
             let client = self.client.get_area_client(area);
             warn_of_missing_keys(client, &mut self.has_warned_of_key[area.index()]);
+            if opened_areas.contains(&area) {
+                let barrier = WriteBarrier::new(&self.link_stores)?;
+                self.link_stores[area.index()].queue_barrier(client, barrier)?;
+            }
             let store = &mut self.link_stores[area.index()];
             store.save_links(client)?;
             let Some(&device) = self.devices.get(&area) else {
@@ -245,7 +249,9 @@ impl NetworkTrainClient {
         let tickets = (self.client).send_request(read_monotonic_us(), self.train, request)?;
         self.tickets = BTreeMap::from_iter(tickets);
         if is_registration {
+            // The transport has not sent it yet. No later process may find the last journey's blocks.
             self.save_blocks()?;
+            WriteBarrier::new(&self.link_stores)?.wait();
         }
         self.path_areas = path_areas;
         self.replies.clear();

@@ -81,6 +81,9 @@ impl Endpoint for NetworkClient {
     }
 
     fn next_deadline(&self) -> Option<Micros> {
-        (self.areas.iter().filter_map(|it| it.client.next_deadline())).min()
+        let trains = self.deferring_trains.iter().map(|&it| self.get_train(it));
+        (self.areas.iter().filter_map(|it| it.client.next_deadline()))
+            .chain(trains.filter_map(|it| it.late_opens.find_deadline()))
+            .min()
     }
 }

@@ -4,11 +4,12 @@ mod blocking;
 mod config;
 mod dispatcher;
 mod endpoint;
+mod late_opens;
 mod location;
 mod request;
 mod train;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
 use vumara_authority::{Detection, Encoding, HeldBlock, TrainReply};
@@ -81,6 +82,8 @@ pub struct NetworkClient {
     /// By [`AreaId`].
     areas: Vec<AreaClient>,
     trains: Vec<NetworkTrain>,
+    /// Those that may have a deferred open.
+    deferring_trains: BTreeSet<NetworkTrainHandle>,
     events: VecDeque<NetworkEvent>,
 }
 
@@ -111,6 +114,7 @@ impl NetworkClient {
             network,
             areas: clients.into_iter().map(create_area).collect(),
             trains: Vec::new(),
+            deferring_trains: BTreeSet::new(),
             events: VecDeque::new(),
         }
     }
@@ -221,6 +225,7 @@ impl NetworkClient {
     /// Returns what a later process must restore of the blocks of `train` in `area`, which is nothing
     /// while its path lies in that area alone. Pass it to [`crate::LinkStore::save_blocks`] for every area
     /// after each [`Event::Answered`], which a fenced process no longer gets, and after a registration.
+    /// A [`crate::WriteBarrier`] must then precede the registration's transmission, and the storing of a session.
     pub fn list_blocks_to_store(&self, train: NetworkTrainHandle, area: AreaId) -> Vec<HeldBlock> {
         let (train, client) = (self.get_train(train), self.get_area_client(area));
         let path = train.planner.get_path();
@@ -306,6 +311,7 @@ impl NetworkClient {
                 Err(error) => AreaSession::Rejected(error),
             },
         };
+        train.defer_first_opens(&mut self.areas);
         train.spread_fence(now, &mut self.areas);
         train.update_connections(&mut self.areas);
     }
@@ -507,19 +513,28 @@ impl NetworkClient {
                         is_superseded,
                         ..
                     },
-                    Some(train),
+                    Some(handle),
                 ) => {
-                    let (train, answer) = (&mut self.trains[train.0 as usize], &certificate.answer);
+                    let (train, answer) =
+                        (&mut self.trains[handle.0 as usize], &certificate.answer);
                     let requests = match (answer.outcome, TrainReply::decode(&answer.decision)) {
                         (Outcome::Executed, Ok(reply)) if *is_superseded => {
                             train.planner.handle_superseded_reply(area, &reply);
                             Vec::new()
                         }
                         (Outcome::Executed | Outcome::SessionOpened, Ok(reply)) => {
+                            train.late_opens.record_reply(now, area);
                             if answer.outcome == Outcome::SessionOpened {
                                 train.record_session(area, answer.session, &reply, &mut self.areas);
+                                train.defer_first_opens(&mut self.areas);
                             }
                             train.handle_reply(now, area, &reply, &mut self.areas)
+                        }
+                        (Outcome::SessionMismatch, _) => {
+                            train.check_takeover(area, &mut self.areas);
+                            train.schedule_open(now, area, answer.session, &mut self.areas);
+                            self.deferring_trains.insert(handle);
+                            Vec::new()
                         }
                         _ => Vec::new(),
                     };
@@ -546,5 +561,7 @@ impl NetworkClient {
             }
             self.events.push_back(event);
         }
+        (self.deferring_trains)
+            .retain(|it| self.trains[it.0 as usize].confirm_sessions(now, &mut self.areas));
     }
 }

@@ -5,6 +5,7 @@ use vumara_crossing::Planner;
 use vumara_layout::{Area, AreaId};
 use vumara_protocol::{DeviceId, DeviceKeys};
 
+use super::late_opens::LateOpens;
 use super::{AreaClient, NetworkGroupId};
 use crate::{DeviceHandle, Micros, SessionId, SessionStatus, Ticket, TrainHandle, UsageError};
 
@@ -38,7 +39,8 @@ pub(super) struct NetworkTrain {
     /// By [`AreaId`]: the last session that this process has opened, or else the stored one.
     pub(super) last_sessions: Vec<Option<SessionId>>,
     /// By [`AreaId`]: whether this process has opened a session.
-    has_opened: Vec<bool>,
+    pub(super) has_opened: Vec<bool>,
+    pub(super) late_opens: LateOpens,
     /// The application stores the sessions, and so its deregistrations.
     pub(super) has_stored_sessions: bool,
     /// The application has made a request.
@@ -57,6 +59,7 @@ impl NetworkTrain {
             tickets: vec![None; areas.len()],
             last_sessions: vec![None; areas.len()],
             has_opened: vec![false; areas.len()],
+            late_opens: LateOpens::default(),
             has_stored_sessions: false,
             has_requested: false,
         }
@@ -73,6 +76,7 @@ impl NetworkTrain {
         (self.planner, self.has_requested) = (planner, false);
         self.tickets.fill(None);
         self.has_opened.fill(false);
+        self.late_opens = LateOpens::default();
         for (area, AreaClient { client, .. }) in (0..).map(AreaId).zip(&mut *areas) {
             if let Some(handle) = self.find_handle(area) {
                 client.restart_train(now, handle);
@@ -104,6 +108,19 @@ impl NetworkTrain {
         }
     }
 
+    /// Acts on a `SessionMismatch` of `area` that shows a takeover. The other process may have begun
+    /// another journey.
+    pub(super) fn check_takeover(&mut self, area: AreaId, areas: &mut [AreaClient]) {
+        let client = &areas[area.index()].client;
+        if let Some(handle) = (self.find_handle(area)).filter(|&it| client.is_train_taken_over(it))
+        {
+            self.invalidate_known_blocks(areas, |_| true);
+            if self.planner.handle_takeover(area) {
+                areas[area.index()].client.abandon_request(handle);
+            }
+        }
+    }
+
     /// Ties restored state to its journey, which has not changed if the session `number`, which
     /// `area` has opened with `reply`, directly follows the stored one. Must precede the planning.
     pub(super) fn record_session(
@@ -116,25 +133,13 @@ impl NetworkTrain {
         let (client, Some(handle)) = (&areas[area.index()].client, self.find_handle(area)) else {
             return;
         };
-        let opened = SessionId {
-            epoch: client.get_cluster().epoch,
-            generation: client.get_key_generation(DeviceHandle::Train(handle)),
-            number,
-        };
+        let opened = client.get_session_id(handle, number);
         let is_first_open = !std::mem::replace(&mut self.has_opened[area.index()], true);
         let stored = self.last_sessions[area.index()].replace(opened);
-        let Some(stored) = stored else {
+        let Some(stored) = stored.filter(|_| is_first_open) else {
             return;
         };
         let number = number.saturating_sub(1);
-        if !is_first_open {
-            if (SessionId { number, ..stored }) == (SessionId { number, ..opened })
-                && number > stored.number
-            {
-                self.invalidate_known_blocks(areas, |it| it != area);
-            }
-            return;
-        }
         if stored == (SessionId { number, ..opened }) {
             self.planner.confirm_deregistration(area);
         } else if !reply.authority.is_empty() {
@@ -233,7 +238,11 @@ impl NetworkTrain {
                 AreaSession::Added(handle, _) => {
                     match client.get_session_status(DeviceHandle::Train(handle)) {
                         SessionStatus::Closed | SessionStatus::Opening => true,
-                        SessionStatus::Open => !self.has_requested || self.planner.needs_area(area),
+                        SessionStatus::Open => {
+                            !self.has_requested
+                                || self.planner.needs_area(area)
+                                || self.late_opens.needs_area(area)
+                        }
                         // The repetition of a change that a recovery has lost reopens the session.
                         SessionStatus::LayoutMismatch => client.get_cluster().epoch > 0,
                         SessionStatus::KeysRevoked => false,

@@ -5,7 +5,7 @@ use super::clock::Timestamps;
 use super::rules_version::RulesVersion;
 use super::session::{Session, is_state_change};
 use super::table::{DeviceTable, TableWriter};
-use vumara_protocol::{BatchId, InputRef, LayoutTag, Outcome};
+use vumara_protocol::{BatchId, InputRef, LayoutTag, Outcome, is_continuation_nonce};
 
 pub(super) struct Admission<'a> {
     pub(super) version: RulesVersion,
@@ -23,10 +23,53 @@ impl Admission<'_> {
         self.admit_device_input(input_index, input, false)
     }
 
+    /// Refuses a train's first open of a generation if it names a session that is not the current one.
+    /// The train cannot otherwise tell that another process has had a session under its earlier keys.
+    pub(super) fn admit_train_open(
+        &mut self,
+        input_index: u32,
+        input: InputRef<'_>,
+    ) -> Option<Verdict> {
+        let (header, mut verdict) = (
+            &input.header,
+            self.judge_device_input(input_index, input, false)?,
+        );
+        if (verdict.outcome, header.session) == (Outcome::SessionOpened, 0)
+            && self.version != RulesVersion::V4
+            && is_continuation_nonce(header.reference_height)
+            && !self
+                .table
+                .load_session(header.device)
+                .is_continued_by(header)
+        {
+            (verdict.outcome, verdict.session) = (Outcome::SessionMismatch, 0);
+        }
+        Some(self.apply_verdict(input, verdict))
+    }
+
     /// The sensor of a retired block opens no session, and its reports are ignored.
     #[inline(always)]
     pub(super) fn admit_device_input(
         &mut self,
+        input_index: u32,
+        input: InputRef<'_>,
+        is_retired_sensor: bool,
+    ) -> Option<Verdict> {
+        let verdict = self.judge_device_input(input_index, input, is_retired_sensor)?;
+        Some(self.apply_verdict(input, verdict))
+    }
+
+    #[inline(always)]
+    fn apply_verdict(&mut self, input: InputRef<'_>, verdict: Verdict) -> Verdict {
+        if is_state_change(verdict.outcome) {
+            (self.writer).store_session(&Session::after_input(&input.header, &self.batch));
+        }
+        verdict
+    }
+
+    #[inline(always)]
+    fn judge_device_input(
+        &self,
         input_index: u32,
         input: InputRef<'_>,
         is_retired_sensor: bool,
@@ -44,9 +87,6 @@ impl Admission<'_> {
             Outcome::Executed | Outcome::KeysRevoked => {}
             _ if !is_retired_sensor && self.layout_tags.iter().any(|tag| tag == input.payload) => {}
             _ => (outcome, session) = (Outcome::LayoutMismatch, stored.number()),
-        }
-        if is_state_change(outcome) {
-            (self.writer).store_session(&Session::after_input(header, &self.batch));
         }
         Some(Verdict {
             input_index,

@@ -286,7 +286,11 @@ impl<'a> BatchRun<'a> {
         class: DeviceClass,
     ) -> Result<(), ExecutionError> {
         let stored = self.admission.table.load_session(input.header.device);
-        let Some(verdict) = self.admission.admit_input(input_index, input) else {
+        let verdict = match class {
+            DeviceClass::Train(_) => self.admission.admit_train_open(input_index, input),
+            _ => self.admission.admit_input(input_index, input),
+        };
+        let Some(verdict) = verdict else {
             return Ok(());
         };
         if let (Outcome::SessionOpened, DeviceClass::Dispatcher(index)) = (verdict.outcome, class) {

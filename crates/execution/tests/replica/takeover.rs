@@ -73,18 +73,29 @@ fn released_block_is_granted_only_after_the_earlier_process_has_had_time_to_brak
 
 #[test]
 fn only_an_open_that_continues_the_current_session_withholds_nothing() {
-    for (nonce, expected) in [
-        (encode_continued_session(0, 1), (GRANTED, 6)),
-        (encode_continued_session(0, 0), (WITHHELD, 4)),
-        (encode_continued_session(1, 1), (WITHHELD, 4)),
-        (1, (WITHHELD, 4)),
+    for (generation, session, nonce, expected) in [
+        (1, 0, encode_continued_session(0, 1), (GRANTED, 6)),
+        (0, 1, encode_continued_session(0, 0), (WITHHELD, 4)),
+        (0, 1, encode_continued_session(1, 1), (WITHHELD, 4)),
+        (1, 0, 1, (WITHHELD, 4)),
     ] {
         let mut fixture = Fixture::start(get_tables());
-        let open = create_open(TRAINS[1], 0, nonce);
-        fixture.execute_input::<TrainReply>(edit_header(&open, |it| it.generation = 1));
-        let deregistration = edit_header(&create_move(TRAINS[1], 0, &[]), |it| it.generation = 1);
-        execute_dated(&mut fixture, &deregistration, 1);
+        let set_generation = |input| edit_header(&input, |it| it.generation = generation);
+        fixture.execute_input::<TrainReply>(set_generation(create_open(TRAINS[1], session, nonce)));
+        let deregistration = set_generation(create_move(TRAINS[1], 0, &[]));
+        execute_dated(&mut fixture, &deregistration, session + 1);
         assert_eq!(request_clear_track(&mut fixture), expected);
+    }
+}
+
+#[test]
+fn rotation_that_names_another_session_than_the_current_one_changes_nothing() {
+    for (generation, session) in [(0, 0), (0, 2), (1, 1)] {
+        let mut fixture = Fixture::start(get_tables());
+        let open = create_open(TRAINS[1], 0, encode_continued_session(generation, session));
+        (fixture.replica).execute_batch([edit_header(&open, |it| it.generation = 1)]);
+        // The earlier keys still have their session.
+        assert_eq!(fixture.request_blocks(TRAINS[1], &[]).outcome, GRANTED);
     }
 }
 

@@ -7,7 +7,9 @@ use crate::Header;
 use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
 use vumara_authority::{BlockId, Command, CommandReply, Device, Encoding};
-use vumara_protocol::{DeviceClass, DeviceId, InputKind, InputVersion, Outcome, get_layout_tag};
+use vumara_protocol::{
+    DeviceClass, DeviceId, InputKind, InputVersion, Outcome, get_layout_tag, is_continuation_nonce,
+};
 
 /// The inputs of one device that may have changed the state, in execution order. Each has its
 /// position if it was answered, and otherwise the positions at which it may have been executed.
@@ -186,7 +188,10 @@ fn check_response(
         (true, Outcome::SessionOpened) => {
             has_layout() && Some(session) == header.session.checked_add(1)
         }
-        (true, Outcome::SessionMismatch) => has_layout() && session != header.session,
+        (true, Outcome::SessionMismatch) => {
+            let may_be_refused = session == 0 && is_continuation_nonce(header.reference_height);
+            has_layout() && (session != header.session || may_be_refused)
+        }
         (true, Outcome::LayoutMismatch) => !has_layout(),
         (true, Outcome::KeysRevoked) => true,
         _ => false,
