@@ -8,4 +8,4 @@
   The calls with a predicate stay, so that programs of 0.4.0 compile. If the client's layout is outdated, they now permit nothing once the front is in the last permitted block. At most 2 blocks share a boundary,
   so a permitted block ahead of the front excludes any other there. Permitting nothing at all after a change was rejected, since it stops every such train until its restart.
 - **Test:** `overrun_into_a_block_that_a_change_has_added_ends_the_permission` and `predicate_shows_an_overrun_into_a_block_that_a_change_has_added`. Both trains now start one block earlier, so that the predicate has a permission that excludes a lapse.
-- **Cost:** After a layout change, a train that still uses a predicate brakes on entering its last permitted block. The predicate is not asked about added track behind the rear, from which the permitted blocks lead away.
+- **Cost:** After a layout change, a train that still uses a predicate brakes on entering its last permitted block. The rear has [its own entry](bug-predicate-misses-rear-in-added-block.md).

@@ -35,3 +35,16 @@ pub(crate) fn may_hide_overrun<S: PartialEq>(
 ) -> bool {
     is_outdated && last_permitted_segment.is_some_and(|it| occupied_segments.contains(&it))
 }
+
+/// Returns whether the rear may be in a block that [`list_occupied_segments`] cannot name, because a
+/// change `has_added_blocks`. Only a segment of `path` behind the rear excludes that.
+pub(crate) fn may_hide_rear<S: PartialEq>(
+    has_added_blocks: bool,
+    path: &[S],
+    occupied_segments: &[S],
+) -> bool {
+    has_added_blocks
+        && path
+            .first()
+            .is_some_and(|it| occupied_segments.contains(it))
+}

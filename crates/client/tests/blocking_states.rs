@@ -394,13 +394,14 @@ fn check_overrun_into_added_block(is_permitted: impl Fn(&TrainClient, &[SegmentI
     let [layout, longer_layout] = [BLOCK_COUNT, BLOCK_COUNT + 1].map(Layout::straight_line);
     let keys = fixture.derive_keys(BLOCK_COUNT, 0);
     let mut train = TrainClient::connect(&fixture.service, &layout, keys, TIMEOUT).unwrap();
-    let blocks = [BLOCK_COUNT - 2, BLOCK_COUNT - 1, BLOCK_COUNT];
-    let [previous, last, added] = blocks.map(|block| SegmentId(2 * block));
-    let mut sensors = fixture.create_sensors(&blocks[..2]);
-    sensors.set_state(BlockId(blocks[0]), Occupied).unwrap();
-    sensors.set_state(BlockId(blocks[1]), Clear).unwrap();
+    let blocks = [3, 2, 1, 0].map(|offset| BLOCK_COUNT - offset);
+    let [first, previous, last, added] = blocks.map(|block| SegmentId(2 * block));
+    let mut sensors = fixture.create_sensors(&blocks[..3]);
+    for (block, state) in blocks.into_iter().zip([Occupied, Clear, Clear]) {
+        sensors.set_state(BlockId(block), state).unwrap();
+    }
     sensors.wait_until_acknowledged(TIMEOUT).unwrap();
-    let path = vec![previous];
+    let path = vec![first];
     (train.send_request(&Request::Register { path }, TIMEOUT)).unwrap();
     let config = &fixture.cluster.config;
     let change = config.prepare_change(&layout, &longer_layout).unwrap();
@@ -410,21 +411,31 @@ fn check_overrun_into_added_block(is_permitted: impl Fn(&TrainClient, &[SegmentI
     }
     dispatchers[1].wait_for_change(TIMEOUT).unwrap();
 
-    let path = vec![previous, last];
-    let (request, start) = (Request::Move { path, marks: 2 }, Instant::now());
-    loop {
-        sensors.run_for(Duration::from_millis(20)).unwrap();
-        train.send_request(&request, TIMEOUT).unwrap();
-        let was_permitted = !train.get_permitted_path(&[last]).is_empty();
-        let is_overrun_permitted = is_permitted(&train, &[last, added]);
-        // A permission that is still valid excludes a lapse as the cause of no permission.
-        if was_permitted && train.get_link().is_some() && is_permitted(&train, &[previous]) {
-            return assert!(
-                !is_overrun_permitted,
-                "the overrun into the added block has not ended the permission"
-            );
+    sensors.set_state(BlockId(blocks[0]), Clear).unwrap();
+    // The front is in the added block, and after the reversal the rear is.
+    for direction in [0, 1] {
+        let orient = |it: SegmentId| SegmentId(it.0 + direction);
+        let [previous, last, added] = [previous, last, added].map(orient);
+        let mut path = vec![orient(first), previous, last];
+        if direction == 1 {
+            path.reverse();
         }
-        assert!(start.elapsed() < TIMEOUT, "the train has no permission");
+        let (request, start) = (Request::Move { path, marks: 4 }, Instant::now());
+        loop {
+            sensors.run_for(Duration::from_millis(20)).unwrap();
+            train.send_request(&request, TIMEOUT).unwrap();
+            let was_permitted = !train.get_permitted_path(&[last]).is_empty();
+            let is_overrun_permitted = is_permitted(&train, &[last, added]);
+            // A permission that is still valid excludes a lapse as the cause of no permission.
+            if was_permitted && train.get_link().is_some() && is_permitted(&train, &[previous]) {
+                assert!(
+                    !is_overrun_permitted,
+                    "the added block has not ended the permission in direction={direction}"
+                );
+                break;
+            }
+            assert!(start.elapsed() < TIMEOUT, "the train has no permission");
+        }
     }
 }
 

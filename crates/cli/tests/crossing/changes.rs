@@ -7,7 +7,7 @@ use vumara_authority::TrainId;
 use vumara_client::{NetworkRequest, NetworkServiceConfig, NetworkTrainClient};
 use vumara_config::ClusterDirectory;
 use vumara_launcher::PortReservations;
-use vumara_layout::{AreaId, Layout};
+use vumara_layout::{AreaId, Layout, NetworkSegment, SegmentId};
 use vumara_server::initialize_cluster;
 
 use crate::console::Console;
@@ -240,4 +240,93 @@ fn stop_is_incomplete_if_its_name_has_moved_to_another_area() {
         assert!(text.contains("\"B0\" is a block of area-1"), "{text}");
     }
     west.run_json("stop B0", 0, "not_concerned applied");
+}
+
+/// Adds a block to the far end of area 0, and returns its segment that leads to the others.
+fn extend_first_area(network: &RunningNetwork) -> NetworkSegment {
+    run_command(
+        network,
+        "change export-layout --cluster area-0 --output 0.json",
+    );
+    let file = network.directory.path().join("0.json");
+    let mut layout: Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+    let boundaries = layout["boundaries"].as_array().unwrap().iter();
+    let end = boundaries
+        .min_by_key(|it| it["x_m"].as_f64().unwrap() as i64)
+        .unwrap()["name"]
+        .clone();
+    let blocks = layout["blocks"].as_array_mut().unwrap();
+    let count = blocks.len();
+    let (name, start) = (format!("X{count}"), format!("x{count}"));
+    blocks.insert(
+        0,
+        json!({"name": name, "length_m": 400, "links": [[start, end]]}),
+    );
+    let boundary = json!({"name": start, "x_m": -400 * count as i64, "y_m": 0});
+    layout["boundaries"].as_array_mut().unwrap().push(boundary);
+    fs::write(file, layout.to_string()).unwrap();
+    apply_change(network, 0, "--layout 0.json", "");
+    (AreaId(0), SegmentId(2 * count as u32)).into()
+}
+
+#[test]
+#[expect(
+    deprecated,
+    reason = "programs of 0.4.0 state their position by a predicate"
+)]
+fn predicate_shows_a_rear_in_a_block_that_a_change_has_added() {
+    let network = RunningNetwork::start(&create_line(&[0, 0, 1, 1]), 1);
+    let mut train = Train::register(&network, 0, 1, 0..=4, u64::MAX);
+    let added = extend_first_area(&network);
+    wait_until("the train knows the change", || {
+        train.run_cycle();
+        let is_permitted = |occupied: &[_]| {
+            !(train
+                .client
+                .get_permitted_blocks(|it| occupied.contains(&it)))
+            .is_empty()
+        };
+        let is_rear_permitted = is_permitted(&[added, train.route[0]]);
+        let is_known =
+            train.client.get_link(AreaId(0)).is_some() && is_permitted(&train.route[1..2]);
+        assert!(!(is_known && is_rear_permitted));
+        is_known
+    });
+}
+
+#[test]
+fn train_starts_with_an_exported_layout_that_is_newer_or_older_than_its_changes() {
+    let network = RunningNetwork::start(&create_line(&[0, 0, 1]), 1);
+    let (root, copy) = (network.directory.path(), tempfile::tempdir().unwrap());
+    let copy_file = |name: &str| fs::copy(root.join(name), copy.path().join(name)).unwrap();
+    copy_file("network.toml");
+    for area in ["area-0", "area-1"] {
+        fs::create_dir(copy.path().join(area)).unwrap();
+        copy_file(&format!("{area}/cluster.toml"));
+        copy_file(&format!("{area}/layout.bin"));
+    }
+    extend_first_area(&network);
+    run_command(
+        &network,
+        "change export-layout --cluster area-0 --output export.bin",
+    );
+    fs::copy(
+        root.join("export.bin"),
+        copy.path().join("area-0/layout.bin"),
+    )
+    .unwrap();
+    for expected_count in [3, 4] {
+        let config = NetworkServiceConfig::load(copy.path()).unwrap();
+        assert_eq!(
+            config.network.area_layout(AreaId(0)).block_count(),
+            expected_count
+        );
+        let mut client =
+            NetworkTrainClient::connect(&config, network.read_train_keys(0), TIMEOUT).unwrap();
+        client.wait_for_session(AreaId(0), TIMEOUT).unwrap();
+        if expected_count == 3 {
+            extend_first_area(&network);
+            copy_file("area-0/changes.bin");
+        }
+    }
 }

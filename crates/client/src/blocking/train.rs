@@ -6,7 +6,7 @@ use vumara_authority::{BlockId, HeldBlock, Layout, Request, SegmentId, TrainRepl
 use vumara_change::Link;
 use vumara_protocol::DeviceKeys;
 
-use crate::position::{is_facing_path, list_occupied_segments, may_hide_overrun};
+use crate::position::{is_facing_path, list_occupied_segments, may_hide_overrun, may_hide_rear};
 use crate::{DeviceHandle, TrainHandle, read_monotonic_us};
 
 use super::{Certified, ClientError, Driver, ServiceConfig, compute_deadline};
@@ -113,18 +113,20 @@ impl TrainClient {
 
     /// Like [`Self::get_permitted_path`]. `is_occupying` is asked only about the newest request's path,
     /// and about the segments that adjoin the train in the layout of [`Self::connect`]. If that lacks
-    /// a block of the cluster, a train that has reached its last permitted block gets none.
-    #[deprecated = "after a layout change it stops the train up to one block early: use get_permitted_path"]
+    /// a block of the cluster, a train in the first block of its path, or in its last permitted one, gets none.
+    #[deprecated = "after a layout change it can stop the train: use get_permitted_path"]
     pub fn get_permitted_blocks(&self, is_occupying: impl Fn(SegmentId) -> bool) -> &[HeldBlock] {
         let occupied = self.list_occupied_segments(&self.layout, is_occupying);
         let permitted = self.get_permitted_path(&occupied);
         let block_count = self.driver.client.get_cluster().roster.sensor_count;
         let is_outdated = self.layout.block_count() < block_count;
+        let path = self.driver.client.get_requested_path(self.train);
         match may_hide_overrun(
             is_outdated,
             permitted.last().map(|it| it.segment),
             &occupied,
-        ) {
+        ) || may_hide_rear(is_outdated, path, &occupied)
+        {
             true => &[],
             false => permitted,
         }

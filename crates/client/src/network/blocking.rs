@@ -16,7 +16,7 @@ use super::{
 use crate::blocking::{
     compute_deadline, create_client, create_timeout_error, warn_of_missing_keys,
 };
-use crate::position::{list_occupied_segments, may_hide_overrun};
+use crate::position::{list_occupied_segments, may_hide_overrun, may_hide_rear};
 use crate::{
     Certified, Event, LinkStore, Micros, ReplicaStatus, SessionStatus, Ticket, Transport,
     WriteBarrier, read_monotonic_us,
@@ -376,8 +376,9 @@ impl NetworkTrainClient {
 
     /// Like [`Self::get_permitted_path`]. `is_occupying` is asked only about the newest request's path,
     /// and about the segments that adjoin the train in the layouts of [`Self::connect`]. If a change has
-    /// replaced one of those, a train that has reached its last permitted block gets none.
-    #[deprecated = "after a layout change it stops the train up to one block early: use get_permitted_path"]
+    /// replaced one of those, a train that has reached its last permitted block gets none. Neither does
+    /// one in the first block of its path, if a change has added a block to that area or the one behind it.
+    #[deprecated = "after a layout change it can stop the train: use get_permitted_path"]
     pub fn get_permitted_blocks(
         &self,
         is_occupying: impl Fn(NetworkSegment) -> bool,
@@ -386,7 +387,7 @@ impl NetworkTrainClient {
     }
 
     /// Like [`Self::get_path_distance_m`], with the position as in [`Self::get_permitted_blocks`].
-    #[deprecated = "after a layout change it stops the train up to one block early: use get_path_distance_m"]
+    #[deprecated = "after a layout change it can stop the train: use get_path_distance_m"]
     pub fn get_permitted_distance_m(
         &self,
         is_occupying: impl Fn(NetworkSegment) -> bool,
@@ -412,7 +413,17 @@ impl NetworkTrainClient {
         });
         let last_permitted = self.get_permitted_path(&occupied).pop();
         let last_segment = last_permitted.map(|it| (it.area, it.held.segment).into());
-        match may_hide_overrun(is_outdated, last_segment, &occupied) {
+        let path = self.get_planner().get_path();
+        let has_added_blocks = path.first().is_some_and(|&rear| {
+            let behind = network.successors(network.segment_reverse(rear));
+            behind.chain([rear]).any(|NetworkSegment { area, .. }| {
+                let roster = &self.client.get_area_client(area).get_cluster().roster;
+                network.area_layout(area).block_count() < roster.sensor_count
+            })
+        });
+        match may_hide_overrun(is_outdated, last_segment, &occupied)
+            || may_hide_rear(has_added_blocks, path, &occupied)
+        {
             true => Vec::new(),
             false => occupied,
         }

@@ -1,10 +1,14 @@
 //! The files from which a train or a dispatcher learns about a network.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use vumara_authority::TrainId;
-use vumara_config::{ConfigError, NetworkConfig, read_device_keys};
-use vumara_layout::Network;
+use vumara_change::SignedLink;
+use vumara_config::{
+    ClusterConfig, ClusterDirectory, ConfigError, NetworkConfig, read_device_keys,
+};
+use vumara_layout::{Area, Layout, Network};
 use vumara_protocol::DeviceClass;
 
 use super::NetworkKeys;
@@ -19,13 +23,38 @@ pub struct NetworkServiceConfig {
     pub services: Vec<ServiceConfig>,
 }
 
+/// Reads a layout file that `vumara change export-layout` has replaced, and applies the later changes.
+/// It can be newer than every known link, so the replicas check its digest.
+fn load_export(cluster: &ClusterConfig) -> Option<Arc<Layout>> {
+    let export = Layout::load(cluster.path.with_file_name(ClusterDirectory::LAYOUT_FILE)).ok()?;
+    let (digest, changes) = (export.digest(), cluster.published_changes());
+    let has_digest = |signed: &SignedLink| {
+        (signed.decode_link()).is_ok_and(|link| link.amendment.layout_digest.0 == digest)
+    };
+    let Some(index) = changes.iter().rposition(|it| has_digest(&it.signed_link)) else {
+        return (digest != cluster.initial().layout_digest.0).then(|| Arc::new(export));
+    };
+    let differences = changes[index + 1..].iter().map(|it| it.layout.as_ref());
+    let layout = (export.apply_changes(differences.collect::<Option<Vec<_>>>()?)).ok()?;
+    (layout.digest() == cluster.layout_digest.0).then(|| Arc::new(layout))
+}
+
 impl NetworkServiceConfig {
     /// Reads `network.toml`, or the one in the directory `path`, and each area's cluster file, changes
-    /// and layout.
+    /// and layout, which may be an export.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let config = NetworkConfig::load(path)?;
+        let areas = (config.areas.iter().zip(&config.clusters)).map(|(entry, cluster)| {
+            let layout = (cluster.load_layout()).or_else(|error| load_export(cluster).ok_or(error));
+            Ok(Area {
+                name: entry.name.clone(),
+                cluster_id: entry.cluster_id.0,
+                layout: layout?,
+            })
+        });
+        let network = Network::new(areas.collect::<Result<_, ConfigError>>()?);
         Ok(Self {
-            network: config.load_network()?,
+            network: network.map_err(|error| ConfigError::new(&config.path, error))?,
             services: config.clusters.iter().map(ServiceConfig::from).collect(),
         })
     }
