@@ -8,7 +8,9 @@ use rand::RngExt;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use vumara_authority::HeldBlock;
-use vumara_client::{Action, Client, ConnectionError, ConnectionId, Endpoint, NetworkClient};
+use vumara_client::{
+    Action, Client, ConnectionError, ConnectionId, Endpoint, NetworkClient, SessionId,
+};
 use vumara_layout::{AreaId, Network};
 use vumara_protocol::{DeviceClass, DeviceKeys, SignedStatement};
 
@@ -18,6 +20,7 @@ pub(super) struct StoredFiles {
     pub(super) manifests: BTreeMap<AreaId, Vec<SignedStatement>>,
     pub(super) stops: BTreeSet<AreaId>,
     pub(super) blocks: BTreeMap<AreaId, Vec<HeldBlock>>,
+    pub(super) sessions: BTreeMap<AreaId, SessionId>,
 }
 
 pub(super) struct DeviceProcess {
