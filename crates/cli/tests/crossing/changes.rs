@@ -266,6 +266,7 @@ fn extend_first_area(network: &RunningNetwork) -> NetworkSegment {
     layout["boundaries"].as_array_mut().unwrap().push(boundary);
     fs::write(file, layout.to_string()).unwrap();
     apply_change(network, 0, "--layout 0.json", "");
+    fs::remove_file(network.directory.path().join("0.change")).unwrap();
     (AreaId(0), SegmentId(2 * count as u32)).into()
 }
 
