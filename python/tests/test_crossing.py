@@ -550,7 +550,7 @@ def test_late_open_follows_a_confirmation_or_its_timeout(other_session, expected
 def test_late_open_that_follows_the_stored_session_needs_no_confirmation():
     script = Script(((0,), None))
     train = script.trains[1]
-    script.planner.restore_session(1, SessionId(train.cluster.epoch, 0, 3))
+    script.planner.restore_session(1, SessionId(train.cluster.epoch + 1, 0, 3))
     script.clock.now_ms += 12_000
     certify_input(train, outcome=SessionOutcome.SESSION_MISMATCH, session=3)
     assert train.pending.input.session == 3

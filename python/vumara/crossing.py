@@ -195,11 +195,9 @@ class Planner:
     def _defer_open(self, index: int, current: SessionId) -> bool:
         """Defer a late first open if the `current` session of its area may be a later process's."""
         now_ms = self.areas[index].train.read_clock_ms()
-        if (
-            current.number == 0
-            or current == self.get_last_session(index)
-            or self.is_starting(now_ms)
-        ):
+        # A recovery keeps the sessions' numbers.
+        is_stored = current == self.get_last_session(index)._replace(epoch=current.epoch)
+        if current.number == 0 or is_stored or self.is_starting(now_ms):
             return False
         self._confirmations[index] = self._last_reply_area, now_ms
         return True

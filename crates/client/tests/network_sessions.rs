@@ -47,7 +47,7 @@ fn a_late_first_open_follows_a_confirmation_or_its_timeout() {
 fn a_late_first_open_that_follows_the_stored_session_needs_no_confirmation() {
     let (mut network, train) = open_first_area();
     let stored = SessionId {
-        epoch: EPOCH,
+        epoch: EPOCH - 1,
         generation: 0,
         number: 3,
     };

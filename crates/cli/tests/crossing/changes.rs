@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::{Value, json};
 use vumara_authority::TrainId;
 use vumara_client::{NetworkRequest, NetworkServiceConfig, NetworkTrainClient};
-use vumara_config::ClusterDirectory;
+use vumara_config::{ClusterConfig, ClusterDirectory};
 use vumara_launcher::PortReservations;
 use vumara_layout::{AreaId, Layout, NetworkSegment, SegmentId};
 use vumara_server::initialize_cluster;
@@ -23,6 +23,11 @@ pub fn run_command(network: &RunningNetwork, arguments: &str) -> String {
 /// `prepare` gets `options`, and every step gets `shared_options`.
 pub fn apply_change(network: &RunningNetwork, area: u32, options: &str, shared_options: &str) {
     let cluster = format!("--cluster area-{area} {shared_options}");
+    let directory = ClusterDirectory(network.directory.path().join(format!("area-{area}")));
+    let number = ClusterConfig::load(&directory.get_cluster_file())
+        .unwrap()
+        .number()
+        + 1;
     let mut output = run_command(
         network,
         &format!("change prepare {cluster} {options} --output {area}.change"),
@@ -34,7 +39,10 @@ pub fn apply_change(network: &RunningNetwork, area: u32, options: &str, shared_o
             &format!("change confirm {area}.change {cluster} {keys} --timeout-s 60"),
         );
     }
-    assert!(output.contains("Configuration 1 is in force"), "{output}");
+    assert!(
+        output.contains(&format!("Configuration {number} is in force")),
+        "{output}"
+    );
 }
 
 /// Without `neighbour`, the border of area 0 does not pair up.

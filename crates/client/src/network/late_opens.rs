@@ -74,9 +74,10 @@ impl NetworkTrain {
         };
         self.late_opens.deferred.retain(|it| it.area != area);
         let current = client.get_session_id(handle, number);
-        if self.last_sessions[area.index()] == Some(current)
-            || now < first_reply_us + SILENCE_TIMEOUT_US
-        {
+        // A recovery keeps the sessions' numbers.
+        let is_stored = (self.last_sessions[area.index()])
+            .is_some_and(|it| (it.generation, it.number) == (current.generation, number));
+        if is_stored || now < first_reply_us + SILENCE_TIMEOUT_US {
             return client.resume_open(now, handle);
         }
         self.late_opens.deferred.push(DeferredOpen {
