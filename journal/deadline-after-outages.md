@@ -33,7 +33,8 @@ from 554 to 725 ms. A alone showed no gain on the set, but ends stalls of 400 ms
 The open ticks end about 500 ms after an outage, and a new session or a command without a height then needs two orderings of up to 300 ms each. Reports under load also wait behind the outage's backlog.
 
 On 6f6f7167, 10,150 new seeds had 7 misses and no other failure: 3042000028, 3042000066, 4042000045, 5042000313, 5042000325, 5042000530 and 10042000392. None is among the 8,000 ordinary ones,
-although one of 2,400 had missed on 365c4e45. The code before these fixes also misses in 2 of those 150 seeds with upgrades. The two that were read wait through the restart and the 32 abstained ticks beside liars. The other five were not traced.
+although one of 2,400 had missed on 365c4e45. The code before these fixes also misses in 2 of those 150 seeds with upgrades. The two that were read wait through the restart and the 32 abstained ticks beside liars. Seed 4042000045 is no miss of the product: a train's deferred request to one area
+was superseded by its registration in another, which was dead, and the check waits for the request that was therefore never sent. The other four were not traced.
 
 ## Restored tests
 

@@ -147,3 +147,8 @@ An upgrade or a recovery at the peak was not run, because `machine` refuses both
   A burst then needs several of them. A cheaper attacked tick would help less than fewer rounds in it, which changes the agreement.
 - **The typical wait.** On quiet hosts it is within 1.5 times the limit. On these, the slowest 1% of ticks waited 49 ms for a sync and 106 ms for votes, on machines that were idle for 44% of their time.
 - **A small area's 0.15 cores.** It took 0.20 to 0.36, including 0.003 for the thread that logs the trace. [Three rounds need 18 packets](tick-cost.md), and only a longer interval reduces them, which costs the typical wait.
+
+## The last check
+
+The question, written before the run: after the later changes of stalls, checkpoints, sessions and clients, does the full size still give no wrong answer, and keep the deadline while every area loses a site or has 2 liars?
+It needs the same 96 machines.
