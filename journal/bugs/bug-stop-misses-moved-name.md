@@ -6,4 +6,4 @@
 - **Fix:** If the order shows that a name is retired, the console reads the other areas' layouts after the stop. If one has the name, it says `INCOMPLETE` and exits with 3. A repetition then reaches that block.
 - **Not chosen:** Asking every area for each stop makes a dead area delay all of them. Imposing the rest at once needs a second identifier in an area that has a part already.
 - **Test:** `stop_is_incomplete_if_its_name_has_moved_to_another_area` in `crates/cli/tests/crossing/changes.rs`.
-- **Cost:** A console's first stop of a retired name is incomplete while another area is dead, or is outdated and has no keys for it. The stop itself is not delayed.
+- **Cost:** A console's first stop of a retired name is incomplete while a neighbouring area is dead. The stop itself is not delayed. Areas without keys are not asked: a second model tester showed that any distant change then made a complete stop fail.

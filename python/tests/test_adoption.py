@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import shutil
 import struct
+from types import SimpleNamespace
 
 import pytest
 from local_cluster import TIMEOUT_S, LocalCluster, format_addresses, reserve_ports
@@ -15,6 +16,7 @@ from test_network import EASTBOUND, Railway
 from test_recovery import STOP_ORDER_ID
 
 from vumara import Client, ConfigError, RecoveredError, SensorState, commands, load_cluster
+from vumara.address_search import SEARCH_INTERVAL_MS, AddressSearch
 from vumara.config import RecoveryKeys
 from vumara.crypto import compute_hash
 from vumara.device import PROBE_SESSION
@@ -239,6 +241,18 @@ def adopt_intermediate_manifest(tmp_path):
             client._handle_statement(stored[stored.index(config.cluster_id) :])
             assert client.cluster.epoch == 1
             yield cluster, client
+
+
+def test_only_moved_replica_is_dialled_at_its_present_address_between_searches():
+    addresses = []
+    former, present = (
+        SimpleNamespace(replicas=[SimpleNamespace(address=it)]) for it in ("former", "present")
+    )
+    search = AddressSearch([SimpleNamespace(is_ready=False, redial_replica=addresses.append)])
+    search.begin_search(former, True, 0)
+    for index, expected in enumerate(["former", None, "former"], 1):
+        search.advance_search(present, False, index * SEARCH_INTERVAL_MS)
+        assert addresses[-1] == expected
 
 
 def test_intermediate_manifest_whose_addresses_are_gone_hides_no_later_one(tmp_path):

@@ -129,7 +129,7 @@ def test_timeout_before_the_first_probe_takes_no_session_back(railway):
     assert list_statuses(later.send_commands(query, TIMEOUT_S)) == [APPLIED]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a fence applies only in the area that shows it")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fence applies only in its area")
 def test_fenced_dispatcher_opens_a_first_session_only_for_a_stop(railway):
     earlier, later = (create_dispatcher(railway, 1) for _ in range(2))
     for dispatcher, area, expected in [

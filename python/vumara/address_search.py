@@ -34,6 +34,8 @@ class AddressSearch:
         former = self._former_cluster
         if former is None or not (has_answer or now_ms >= self._due_ms):
             return
+        # Its present address gets an interval, since the first answer may need it.
+        released = self._searched
         self._release_connection()
         if has_answer:
             self._former_cluster = None
@@ -41,7 +43,8 @@ class AddressSearch:
         self._due_ms, count = now_ms + SEARCH_INTERVAL_MS, len(self._connections)
         for index in ((self._next_index + offset) % count for offset in range(count)):
             connection, address = self._connections[index], former.replicas[index].address
-            if address != cluster.replicas[index].address and not connection.is_ready:
+            is_moved = address != cluster.replicas[index].address
+            if is_moved and connection is not released and not connection.is_ready:
                 connection.redial_replica(address)
                 self._searched, self._next_index = connection, index + 1
                 return

@@ -280,10 +280,7 @@ fn the_log_of_a_running_observer_survives_its_loss_and_a_later_backup() {
     wait_until("the log is deleted", || {
         fs::remove_dir_all(root.join("audit")).is_ok()
     });
-    assert_refused(
-        &run_line(root, "backup . --output saved"),
-        &["the audit log has no segment"],
-    );
+    expect_success(root, "backup . --output saved");
     expect_success(root, "restore saved --output restored");
     let names = list_names(&root.join("restored"));
     for name in ["audit", "observer.key", "provisioning.key", "cluster.toml"] {

@@ -561,6 +561,22 @@ fn former_addresses_hold_one_connection_at_a_time_and_none_after_an_answer() {
     }
 }
 
+#[test]
+fn only_moved_replica_is_dialled_at_its_present_address_between_searches() {
+    let mut mock = MockCluster::new();
+    let mut config = create_config(&mock, NEW_EPOCH, 0);
+    config.moved_replicas = [get_replica(3)].into_iter().collect();
+    mock.behaviours.fill(Behaviour::Refusing);
+    push_statement(&mut mock, 0, &sign_manifest(&config));
+    let is_searched = |_| {
+        mock.run_for(1_000 * MS);
+        mock.client.get_moved_address(get_replica(3)).is_none()
+    };
+    let mut phases = Vec::from_iter((0..18).map(is_searched));
+    phases.dedup();
+    assert_eq!(phases, [false, true, false, true]);
+}
+
 /// Known issue: `journal/open-device-cases.md`.
 #[test]
 #[should_panic(expected = "the command is abandoned")]

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use vumara_consensus::Settings;
+use vumara_protocol::MATCH_QUORUM;
 use vumara_protocol::frame::RevokedObservers;
 use vumara_server::ReplicaConfig;
 use vumara_service::ClusterRevocations;
@@ -63,7 +64,13 @@ impl SharedSettings {
     /// file. Fewer than those of [`Self::merge_machines`], or a faulty one could stop the audit log.
     pub(super) fn list_confirmed_revocations(machines: &[Self]) -> BTreeSet<u16> {
         let lists = (machines.iter()).map(|it| RevokedObservers::from_set(&it.revoked_observers));
-        ClusterRevocations::from_lists(&Vec::from_iter(lists)).observers
+        let mut observers = ClusterRevocations::from_lists(&Vec::from_iter(lists)).observers;
+        // Of 3 machines, fewer than 3 admit whatever a single one revokes.
+        observers.retain(|observer| {
+            let revoking = (machines.iter()).filter(|it| it.revoked_observers.contains(observer));
+            revoking.count() >= machines.len().div_ceil(2).min(MATCH_QUORUM)
+        });
+        observers
     }
 
     pub(super) fn apply_to_config(&self, config: &mut ReplicaConfig) {

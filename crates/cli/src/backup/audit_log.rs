@@ -14,7 +14,7 @@ use vumara_service::upgrade::Installation;
 
 use super::store::Entry;
 use super::update::{Update, list_file_names};
-use super::{AUDIT_DIRECTORY, PROGRAM_DIRECTORY};
+use super::{AUDIT_DIRECTORY, PROGRAM_DIRECTORY, PROVISIONING_FILE};
 
 /// How much of the unchanged segments one update reads again. Which ones is random.
 const MAX_VERIFIED_BYTES: u64 = 4 << 30;
@@ -52,7 +52,9 @@ impl Update<'_> {
             }
             newest = files.pop();
         }
-        if newest.is_none() && self.iter_segment_names().next().is_some() {
+        // A recovery copies a log beside `provisioning.key`, and then moves it away.
+        let is_moved = !directory.exists() && self.files.contains_key(PROVISIONING_FILE);
+        if newest.is_none() && !is_moved && self.iter_segment_names().next().is_some() {
             let error = anyhow!(
                 "the audit log has no segment, so the saved one is unchanged. Mount its volume, pass --log, or restore it"
             );

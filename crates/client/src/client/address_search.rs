@@ -52,7 +52,8 @@ impl Client {
             return;
         };
         let connections = &mut self.outbox.connections;
-        if let Some(replica) = search.searched_replica.take() {
+        let released_replica = search.searched_replica.take();
+        if let Some(replica) = released_replica {
             connections.redial_replica(now, replica);
         }
         if has_answer {
@@ -62,7 +63,9 @@ impl Client {
         let index = (search.next_index..search.next_index + REPLICA_COUNT)
             .map(|index| index % REPLICA_COUNT)
             .find(|&index| {
-                search.former_addresses[index] != self.moved_addresses[index]
+                // Its present address gets an interval, since the first answer may need it.
+                ReplicaId::new(index) != released_replica
+                    && search.former_addresses[index] != self.moved_addresses[index]
                     && connections.monitor.statuses[index].connected_count == 0
             });
         search.due_us = now + ADDRESS_SEARCH_INTERVAL_US;

@@ -480,6 +480,18 @@ fn a_new_machine_gets_the_revoked_observers_and_the_checkpoint_interval_of_the_o
 }
 
 #[test]
+fn one_of_3_collected_machines_revokes_no_observer_on_the_others() {
+    let list_revocations = |lists: [&[u16]; 3]| {
+        let machines = lists.map(|observers| crate::settings::SharedSettings {
+            revoked_observers: observers.iter().copied().collect(),
+            checkpoint_interval_ms: 8_000,
+        });
+        crate::settings::SharedSettings::list_confirmed_revocations(&machines)
+    };
+    assert_eq!(list_revocations([&[0, 7], &[7], &[]]), [7].into());
+}
+
+#[test]
 fn a_machine_with_restored_settings_gets_the_revoked_observers_that_the_others_confirm() {
     let fixture = Fixture::create();
     let edit_revocations = |index: usize, observers: &[u16]| {

@@ -87,13 +87,8 @@ impl<'a> AreaTask<'a> {
         layout.is_some_and(|it| find_block(it, name).is_ok())
     }
 
-    /// Loads the area's current layout. Without keys, it fails unless the stored one is current.
+    /// Loads the area's current layout, which needs keys.
     pub fn update_layout(&mut self, order: &NetworkOrder<'_>) -> Result<()> {
-        if let (false, Ok(known)) = (self.report.has_keys, &self.files.known) {
-            let is_current = is_layout_current(known.get_config(), LAYOUT_CHECK_TIMEOUT)?;
-            anyhow::ensure!(is_current, "its stored layout is outdated");
-            return Ok(());
-        }
         let AreaConsole { session, known, .. } = self.open_console(order)?;
         known.update_layout(&mut session.console).map(drop)
     }

@@ -21,8 +21,8 @@ impl StoredNames {
         Self(names.map(|it| (it.clone(), list_matches(it))).collect())
     }
 
-    /// If the order has shown that a name is retired, reads the layouts of the areas that it has left
-    /// out. Returns a line for each area that has the name now.
+    /// If the order has shown that a name is retired, reads the layouts of the neighbours that it has
+    /// left out. Returns a line for each area that has the name now.
     pub fn describe_moved_names(
         mut self,
         order: &NetworkOrder<'_>,
@@ -35,9 +35,11 @@ impl StoredNames {
             return Vec::new();
         };
         let update_layout = |task: &mut AreaTask<'_>| match task.report.status {
-            AreaStatus::NotConcerned => task.update_layout(order).with_context(|| {
-                format!("cannot tell whether this area has the retired name {first_name:?} now")
-            }),
+            AreaStatus::NotConcerned if task.report.has_keys => {
+                task.update_layout(order).with_context(|| {
+                    format!("cannot tell whether this area has the retired name {first_name:?} now")
+                })
+            }
             _ => Ok(()),
         };
         run_round(tasks, |_| {}, update_layout);
