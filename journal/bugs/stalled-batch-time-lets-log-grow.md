@@ -8,4 +8,4 @@
 - **Second route:** With `checkpoint_interval_ms = 60000`, large commands and a slow disk, the same tester reached 875 MiB without a crash. Batches did not show the bytes of the sets.
 - **Its fix:** A period's last batch [states them](../checkpoint-choice.md), and a checkpoint follows at half of the log's limit.
 - **Its tests:** `padding_within_a_long_checkpoint_interval_keeps_the_log_within_its_reserve`, `padded_sets_cause_a_checkpoint_whether_they_are_included_or_not`. In one run of the tester's script the log then reached 170 MiB.
-- **Cost:** Liars that pad, and replicas that are down, make checkpoints more frequent if the interval is long.
+- **Cost:** Liars that pad, and replicas that are down, make checkpoints more frequent: with 2 down and large commands, a model tester counted 7 in 30 s instead of 3 or 4.
