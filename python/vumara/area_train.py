@@ -64,10 +64,6 @@ class AreaTrain(BaseTrain):
         self._lease = self._application_lease
         self._send_request(request)
 
-    def abandon_request(self) -> None:
-        """Keep the session that is opening from getting the unanswered request."""
-        self.request, self._is_deferred = None, False
-
     def begin_epoch(self, cluster: Cluster) -> None:
         """Open a session in the epoch of `cluster`, and tell the planner."""
         super().begin_epoch(cluster)

@@ -59,7 +59,7 @@ class Planner:
             train.handle_reply = functools.partial(self._handle_reply, index)
             train.handle_superseded_reply = self.areas[index].record_stops
             train.handle_recovery = functools.partial(self._handle_recovery, index)
-            train.handle_takeover = functools.partial(self._handle_takeover, index)
+            train.handle_takeover = self._invalidate_known_blocks
             train.defer_open = functools.partial(self._defer_open, index)
         self.path: tuple[NetworkSegment, ...] = ()
         # `None` for a registration, and before the first request.
@@ -162,15 +162,6 @@ class Planner:
             for train in trains:
                 if train.reply is None and not train.is_fenced:
                     train.fence_session()
-
-    def _handle_takeover(self, index: int) -> None:
-        """A pending deregistration counts as restored, unless it is the newest request."""
-        self._invalidate_known_blocks()
-        area = self.areas[index]
-        if area.deregistration and (self.path or not self.is_moving):
-            area.deregistration, area.has_answered = Deregistration.RESTORED, False
-            area.unanswered_since_ms = None
-            area.train.abandon_request()
 
     def _invalidate_known_blocks(self) -> None:
         """Act on a takeover, since the other process may begin another journey."""

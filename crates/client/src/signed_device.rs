@@ -279,10 +279,6 @@ impl SignedDevice {
         self.session.replace_keys(now, keys, outbox);
     }
 
-    pub(crate) fn discard_deferred_input(&mut self) {
-        self.deferred_payload = None;
-    }
-
     pub(crate) fn abandon_command(&mut self, now: Micros, outbox: &mut Outbox) {
         self.deferred_payload = None;
         self.session.reopen_own_session(now, outbox);

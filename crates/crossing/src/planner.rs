@@ -188,20 +188,6 @@ impl Planner {
         self.areas[area.index()].record_recovery();
     }
 
-    /// Records that another process has had a session in `area`, where this one is opening the next. A
-    /// pending deregistration then counts as restored, unless it is the application's newest request.
-    /// Returns whether the area's unanswered request must not be sent again.
-    pub fn handle_takeover(&mut self, area: AreaId) -> bool {
-        let is_newest = self.path.is_empty() && self.marks.is_some();
-        let state = &mut self.areas[area.index()];
-        let is_affected = state.deregistration.is_some() && !is_newest;
-        if is_affected {
-            (state.deregistration, state.has_answered) = (Some(Deregistration::Restored), false);
-            (state.last_request, state.unanswered_since_us) = (None, None);
-        }
-        is_affected
-    }
-
     /// Returns whether the train needs its connections to `area`.
     pub fn needs_area(&self, area: AreaId) -> bool {
         !self.get_area(area).is_idle() || self.path.iter().any(|it| it.area == area)

@@ -24,11 +24,6 @@ impl Client {
         (self.trains[train.0 as usize].session).reopen_own_session(now, &mut self.outbox);
     }
 
-    /// Keeps the session that `train` is opening from getting its unanswered request.
-    pub(crate) fn abandon_request(&mut self, train: TrainHandle) {
-        self.trains[train.0 as usize].discard_deferred_input();
-    }
-
     pub(crate) fn is_train_fenced(&self, train: TrainHandle) -> bool {
         self.trains[train.0 as usize].session.is_fenced()
     }

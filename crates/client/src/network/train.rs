@@ -112,12 +112,8 @@ impl NetworkTrain {
     /// another journey.
     pub(super) fn check_takeover(&mut self, area: AreaId, areas: &mut [AreaClient]) {
         let client = &areas[area.index()].client;
-        if let Some(handle) = (self.find_handle(area)).filter(|&it| client.is_train_taken_over(it))
-        {
+        if (self.find_handle(area)).is_some_and(|it| client.is_train_taken_over(it)) {
             self.invalidate_known_blocks(areas, |_| true);
-            if self.planner.handle_takeover(area) {
-                areas[area.index()].client.abandon_request(handle);
-            }
         }
     }
 
