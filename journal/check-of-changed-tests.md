@@ -334,3 +334,18 @@ A model tester read the changes from 14b13a7b to 6f6f7167, and ran none. Tests t
 | Seeded defects `repetition-renews`, `two-notifications` | Rebased | Yes |
 | Both history checkers: removed clamps, the order of serials, opens before a key rotation | Excuse less, with seeded violations | Stricter |
 | `upgrade.rs` key replacement | A helper parses the printed key | Yes |
+
+## The last fixes of 0.5.0
+
+Model testers, who wrote none of the changes, read the tests that were changed after e5f7f9e1. These got looser. The others are as strict, or stricter.
+
+| Test or check | What it no longer covers |
+|---|---|
+| Both history checkers | They accept any `SessionMismatch` 0 for an open with a continuation nonce, also for a valid continuation or a sensor. |
+| The simulator's network trains | They now store their sessions, as real ones do. That was changed after seed 9000000001 had missed the deadline, and it hides the 5 s wait of a train without a stored session. |
+| `check_overrun_into_added_block` | A permission for a predicate in the path's first block, which is a documented cost. It gained a reversal. |
+| `attempts_to_40_unreachable_areas_leave_descriptors_to_the_application` | A train without a request. |
+| Seed 8200000074, and `schedule/upgrades.rs` | An absent replica beside two isolated clients. The schedule had left a dispatcher only 2 replicas. |
+
+Two fixes were reverted, and their tests are now expected failures: [a fenced console's first session](bugs/bug-fenced-console-opens-other-area.md), and [a retaken train's deregistration](bugs/bug-retaken-train-sends-old-deregistration.md).
+No tester read the second revert.

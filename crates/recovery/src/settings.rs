@@ -1,4 +1,4 @@
-//! The settings of `replica.toml` that must be equal on all replicas, so that a new machine needs them.
+//! The settings of `replica.toml` that a new machine takes from the others.
 
 use std::collections::BTreeSet;
 

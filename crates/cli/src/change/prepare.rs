@@ -20,7 +20,7 @@ use crate::init::{check_reachability, derive_new_addresses, resolve_address};
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("replica_fields").multiple(true).requires("replica"))]
 pub struct Arguments {
-    /// The whole new track. Its own numbering is irrelevant
+    /// The whole new track. Its numbering of blocks and boundaries is irrelevant
     #[arg(long, value_name = "FILE")]
     layout: Option<PathBuf>,
     /// If the cluster's layout records no origin: a new import of the unedited source of that layout
