@@ -348,4 +348,4 @@ Model testers, who wrote none of the changes, read the tests that were changed a
 | Seed 8200000074, and `schedule/upgrades.rs` | An absent replica beside two isolated clients. The schedule had left a dispatcher only 2 replicas. |
 
 Two fixes were reverted, and their tests are now expected failures: [a fenced console's first session](bugs/bug-fenced-console-opens-other-area.md), and [a retaken train's deregistration](bugs/bug-retaken-train-sends-old-deregistration.md).
-No tester read the second revert.
+A further tester found no wrong permission after the second revert, whose expected failures do not say which request must replace the deregistration.

@@ -73,4 +73,5 @@ These ran on release builds at a load average of 150 to 360 on 32 cores. A faile
 A first guess was that the default window itself loses proposals: 2 of 6 confirmations failed with 60 s, and none with 1 h. A second run, of both windows at once, had 1 failure in 20 with each.
 
 `a_replica_that_sends_no_sets_has_no_effect_by_equivocating` failed once at a load average of 176, with one effect 3.5 s into its partition. It assumed that an isolated replica's 32 open ticks end within 2 s.
-Since ticks slow down to 128 ms for a starved replica, they can take 4.1 s. That cause is from reading. The second fault now begins after 6 s, with the same assertion.
+They are spread over 84 intervals, of up to 128 ms for a starved replica, and so can take 10.75 s. A first repair allowed 6 s, and a second reader showed on 3 overloaded cores that this is too short.
+The second fault now begins after 12 s, with the same assertion.

@@ -109,18 +109,18 @@ fn an_equivocating_replica_is_identified_by_a_proof_that_verifies_offline() {
 
 #[test]
 fn a_replica_that_sends_no_sets_has_no_effect_by_equivocating() {
-    // An isolated replica opens 32 more ticks, which takes up to 4.1 s at the longest interval.
+    // An isolated replica spreads 32 more ticks over 84 intervals, which is up to 10.75 s.
     let report = run_scenario(
-        8.5,
+        14.5,
         &[
             format_fault("equivocate", "0", "duration_s = 1"),
-            format_fault("equivocate", "0", "at_s = 7; duration_s = 0.5"),
-            format_fault("partition", "0", "at_s = 1; duration_s = 7"),
+            format_fault("equivocate", "0", "at_s = 13; duration_s = 0.5"),
+            format_fault("partition", "0", "at_s = 1; duration_s = 13"),
         ],
     );
     assert_eq!(
         support::list_invalid_reasons(&report),
-        ["faults[1] (kind=equivocate) had no effect at start_s=7.000"]
+        ["faults[1] (kind=equivocate) had no effect at start_s=13.000"]
     );
 }
 
