@@ -152,3 +152,11 @@ An upgrade or a recovery at the peak was not run, because `machine` refuses both
 
 The question, written before the run: after the later changes of stalls, checkpoints, sessions and clients, does the full size still give no wrong answer, and keep the deadline while every area loses a site or has 2 liars?
 It needs the same 96 machines.
+
+| Case on 517f5515, ms | Seeds | Typical request | Slowest 1% | Longest wait | Inputs |
+|---|---|---|---|---|---|
+| Every area loses a site | 5101 | 77 | 162 | 482 | 29.9 million |
+| 2 liars in every area, and synchronized devices | 5103 to 5105 | 161, 169, 181 | 315, 324, 389 | 581, 614, 688 | 74.3 million |
+
+All four runs were valid, and their histories, merged by area, had no violation. The machines were not sampled, and nothing since 3edd964e aimed at these waits.
+So the difference to its 4.1 s is probably the hosts', and that miss stays a known issue. The case without faults was not repeated.
