@@ -131,6 +131,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [load-generator](load-generator.md): offering 50x load without hiding delay.
 - [deadlock-free-routes](deadlock-free-routes.md): routes for simulated trains that conflict and never deadlock.
 - [final-check](final-check.md): an independent check of parallel sets.
+- [last-check](last-check.md): the record, the fault matrix and the seeds on the last code of 0.5.0.
 - [concurrent-checks](concurrent-checks.md): how `.ci/run` runs its steps and tests concurrently.
 - [flaky-tests](flaky-tests.md): tests that failed by chance, and their causes.
 - [check-of-changed-tests](check-of-changed-tests.md): an independent check of the tests that changed since 8392d80.
