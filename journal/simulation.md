@@ -335,7 +335,7 @@ None was kept: each removes a way to recover or is a rule for one schedule, and 
 
 The longest recent search ran 18,170 new seeds, 2,670 of them with changes, on a 32-core machine at about 36 seeds a second. **None shows a wrong answer or lost data, and 4 miss
 the deadline,** by up to 2,176 ms. The [journal](simulation.md#search-with-notifications-and-receipts) lists their causes, which were changed afterwards.
-Of 4,000 further seeds on commit `c49e0402`, at about 14 a second, none shows a wrong answer or lost data, and [one misses the deadline](../README.md#known-issues). The target is no miss in 100,000 seeds, and has not been shown.
+Of 4,000 further seeds on commit `c49e0402`, at about 14 a second, none shows a wrong answer or lost data, and [one misses the deadline](../docs/known-issues.md). The target is no miss in 100,000 seeds, and has not been shown.
 
 | Defect | Named check | Failing seeds of 1,000 |
 |---|---|---|
