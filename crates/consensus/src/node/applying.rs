@@ -14,7 +14,6 @@ use crate::timing::{
     FIRST_TICK, LAST_PREDECESSOR_TICK, PERIOD_TICKS, WINDOW_TICKS, compute_tick_timeout,
 };
 use crate::{LogRecord, Micros};
-use std::ops::Range;
 use vumara_protocol::{
     AGREEMENT_QUORUM, BatchId, Certificate, InputHeader, ReplicaId, ReplicaMask, Statement, Vote,
 };
@@ -273,35 +272,7 @@ impl Node {
         );
         self.commit_batches(None);
         (self.pipeline).dispatch_batches(now, self.cursors.min_reply_height, &mut self.outbox);
-        // An input is complete once this replica can answer it, with its own result or its peers'.
-        // Behind 4 of them it is an exception. With fewer, most replicas could fall behind without bound.
-        let relayed_tick = self
-            .get_peers_executed_tick(now, AGREEMENT_QUORUM - 1)
-            .min(applied_tick);
-        // A restore or a replay says nothing about the capacity, and ordering continues meanwhile.
-        let execution = &self.pipeline.execution;
-        let is_replayed =
-            (self.cursors.min_reply_height).is_some_and(|it| execution.executed.height >= it);
-        let completed_tick = match execution.is_running() && is_replayed {
-            true => self.get_executed_tick().max(relayed_tick),
-            false => applied_tick,
-        };
-        self.lister.window.complete_through(now, completed_tick);
-        let blocked_ticks = self.find_blocked_ticks();
-        (self.lister.window).record_blocked_ticks(now, blocked_ticks);
-    }
-
-    /// Returns the ticks from the first undecided one on that have decided this replica's set.
-    fn find_blocked_ticks(&self) -> Range<u64> {
-        let find_first_undecided = |start: u64, owners: ReplicaMask| {
-            let is_decided = |number: &u64| {
-                (self.ticks.get_tick(*number))
-                    .is_some_and(|tick| owners.iter().all(|owner| tick.has_decision(owner)))
-            };
-            start + (start..).take_while(is_decided).count() as u64
-        };
-        let start = find_first_undecided(self.ledger.get_applied_tick() + 1, ReplicaMask::ALL);
-        start..find_first_undecided(start, ReplicaMask::of(self.identity.replica))
+        self.update_listing_window(now);
     }
 
     /// Returns the last applied tick whose inputs do not wait for execution.

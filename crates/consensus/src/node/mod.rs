@@ -4,6 +4,7 @@ mod applying;
 #[cfg(test)]
 mod confirmation_tests;
 mod counting;
+mod listing;
 #[cfg(test)]
 mod old_disk_tests;
 #[cfg(test)]
