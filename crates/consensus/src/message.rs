@@ -172,11 +172,13 @@ pub enum SetVersion {
     V4(OwnerStatement),
     /// Forms batches of [`BatchVersion::V5`].
     V5(OwnerStatement),
+    /// Forms batches of [`BatchVersion::V6`].
+    V6(OwnerStatement),
 }
 
 impl Default for SetVersion {
     fn default() -> Self {
-        Self::V5(OwnerStatement::default())
+        Self::V6(OwnerStatement::default())
     }
 }
 
@@ -188,6 +190,7 @@ impl SetVersion {
             Self::V3 => BatchVersion::V3,
             Self::V4(_) => BatchVersion::V4,
             Self::V5(_) => BatchVersion::V5,
+            Self::V6(_) => BatchVersion::V6,
         }
     }
 }
@@ -217,7 +220,7 @@ impl BorshSerialize for InputSet {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let version_index = self.version.to_batch_version() as u8 - BatchVersion::V2 as u8;
         let mut flags = u8::from(self.takes_share) | version_index << 1;
-        if let SetVersion::V5(statement) = &self.version {
+        if let SetVersion::V5(statement) | SetVersion::V6(statement) = &self.version {
             flags |= STALL_FLAG * u8::from(statement.is_stalled);
             flags |= BATCH_REQUEST_FLAG * u8::from(statement.requests_batch);
         }
@@ -232,7 +235,7 @@ impl BorshSerialize for InputSet {
         match &self.version {
             SetVersion::V2 | SetVersion::V3 => {}
             SetVersion::V4(statement) => statement.serialize(writer)?,
-            SetVersion::V5(it) => (
+            SetVersion::V5(it) | SetVersion::V6(it) => (
                 it.elapsed_clock_ms,
                 it.checkpoint_interval_ms,
                 &it.link_signature,
@@ -248,20 +251,25 @@ impl BorshDeserialize for InputSet {
         let (tick, owner, wall_clock_ms, aged_height) =
             BorshDeserialize::deserialize_reader(reader)?;
         let flags = u8::deserialize_reader(reader)?;
+        let version_index = (flags & !(STALL_FLAG | BATCH_REQUEST_FLAG)) >> 1;
         let version = match flags >> 1 {
             0 => SetVersion::V2,
             1 => SetVersion::V3,
             2 => SetVersion::V4(OwnerStatement::deserialize_reader(reader)?),
-            _ if (flags & !(STALL_FLAG | BATCH_REQUEST_FLAG)) >> 1 == 3 => {
+            _ if matches!(version_index, 3 | 4) => {
                 let (elapsed_clock_ms, checkpoint_interval_ms, link_signature) =
                     BorshDeserialize::deserialize_reader(reader)?;
-                SetVersion::V5(OwnerStatement {
+                let statement = OwnerStatement {
                     elapsed_clock_ms,
                     is_stalled: flags & STALL_FLAG != 0,
                     requests_batch: flags & BATCH_REQUEST_FLAG != 0,
                     link_signature,
                     checkpoint_interval_ms,
-                })
+                };
+                match version_index {
+                    3 => SetVersion::V5(statement),
+                    _ => SetVersion::V6(statement),
+                }
             }
             _ => {
                 let message = format!("flags={flags} of an input set name no known version");
@@ -287,7 +295,9 @@ impl InputSet {
     /// Returns what the owner states about itself, unless the set is of an earlier version.
     pub fn get_statement(&self) -> Option<&OwnerStatement> {
         match &self.version {
-            SetVersion::V4(statement) | SetVersion::V5(statement) => Some(statement),
+            SetVersion::V4(statement) | SetVersion::V5(statement) | SetVersion::V6(statement) => {
+                Some(statement)
+            }
             _ => None,
         }
     }

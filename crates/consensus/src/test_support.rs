@@ -68,7 +68,7 @@ pub(crate) fn create_set_with_clock(
     is_stalled: bool,
 ) -> InputSet {
     InputSet {
-        version: SetVersion::V5(OwnerStatement {
+        version: SetVersion::V6(OwnerStatement {
             elapsed_clock_ms,
             is_stalled,
             ..OwnerStatement::default()

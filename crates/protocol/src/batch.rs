@@ -31,16 +31,21 @@ pub enum BatchVersion {
     V4,
     /// Adds the [`PeriodSummary`], and has other rules than version 4.
     V5,
+    /// Has other rules than version 5.
+    V6,
 }
 
 impl BatchVersion {
+    /// The version that this release forms.
+    pub const CURRENT: Self = Self::V6;
+
     /// Each version after the first sets one more of the highest bits.
     fn to_bits(self) -> u32 {
         !(u32::MAX >> self as u32)
     }
 
     fn from_bits(bits: u32) -> io::Result<Self> {
-        let mut versions = [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5].into_iter();
+        let mut versions = [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5, Self::V6].into_iter();
         versions.find(|it| it.to_bits() == bits).ok_or_else(|| {
             let message = format!("version_bits={bits:#x} of a batch name no known version");
             io::Error::new(io::ErrorKind::InvalidData, message)
@@ -138,7 +143,7 @@ impl Batch {
             },
             parent,
             restart_nonces,
-            version: BatchVersion::V5,
+            version: BatchVersion::CURRENT,
             aged_height,
             statements: OwnerStatements::default(),
             inputs,
@@ -179,7 +184,7 @@ impl Batch {
     /// Returns this batch in the current version with `statements`.
     #[must_use]
     pub fn with_statements(self, statements: OwnerStatements) -> Self {
-        Self { statements, ..self }.into_version(BatchVersion::V5)
+        Self { statements, ..self }.into_version(BatchVersion::CURRENT)
     }
 
     /// Returns a batch of the same version and parent with other `inputs`, and so another digest.
@@ -330,7 +335,7 @@ impl BorshDeserialize for Batch {
                     OwnerStatements::default()
                 }
                 BatchVersion::V4 => OwnerStatements::deserialize_reader(reader)?,
-                BatchVersion::V5 => OwnerStatements::read_with_period(reader)?,
+                BatchVersion::V5 | BatchVersion::V6 => OwnerStatements::read_with_period(reader)?,
             },
             inputs: EncodedInputs::deserialize_reader(reader)?,
         };

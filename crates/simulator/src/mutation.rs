@@ -129,7 +129,7 @@ fn mutate_set(mut set: InputSet, random: &mut Random) -> InputSet {
         1 => {
             set.wall_clock_ms = mutate_number(set.wall_clock_ms, random);
             match &mut set.version {
-                SetVersion::V5(statement) if set.tick.is_multiple_of(2) => {
+                SetVersion::V6(statement) if set.tick.is_multiple_of(2) => {
                     statement.elapsed_clock_ms = set.wall_clock_ms;
                     statement.is_stalled ^= true;
                 }

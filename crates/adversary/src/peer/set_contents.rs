@@ -109,7 +109,7 @@ impl SetContents {
             wall_clock_ms: reading,
             aged_height: reading,
             takes_share: true,
-            version: SetVersion::V5(falsify_statement(&set)),
+            version: SetVersion::V6(falsify_statement(&set)),
             restart_nonces: vec![set.tick],
             predecessor: None,
             inputs,

@@ -20,7 +20,9 @@ impl SetStatistics {
     pub(super) fn record_tick(&mut self, sets: &[&Arc<InputSet>]) {
         if sets.len() >= AGREEMENT_QUORUM {
             let get_interval_ms = |set: &InputSet| match &set.version {
-                SetVersion::V5(statement) => statement.checkpoint_interval_ms.into(),
+                SetVersion::V5(statement) | SetVersion::V6(statement) => {
+                    statement.checkpoint_interval_ms.into()
+                }
                 _ => 0,
             };
             self.checkpoint_interval_ms =

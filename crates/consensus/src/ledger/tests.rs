@@ -91,7 +91,7 @@ fn period_ends_with_a_batch_from_which_another_ledger_continues_alike() {
 fn tick_without_inputs_has_a_batch_if_3_owners_request_one() {
     for (request_count, expected) in [(2, false), (3, true)] {
         let sets = (0..7).map(|owner| InputSet {
-            version: SetVersion::V5(OwnerStatement {
+            version: SetVersion::V6(OwnerStatement {
                 requests_batch: owner < request_count,
                 ..OwnerStatement::default()
             }),
@@ -323,7 +323,7 @@ fn link_signatures_form_a_batch_once_3_sets_have_the_same_answer() {
         };
         let signature = Signature([owner as u8; _]);
         InputSet {
-            version: SetVersion::V5(OwnerStatement {
+            version: SetVersion::V6(OwnerStatement {
                 link_signature: Some(Arc::new(LinkSignature { answer, signature })),
                 ..OwnerStatement::default()
             }),

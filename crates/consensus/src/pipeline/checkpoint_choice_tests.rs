@@ -22,7 +22,7 @@ const START: BatchId = BatchId {
 fn create_padded_set(offset: u64, owner: usize, interval_ms: u16, byte_count: usize) -> InputSet {
     InputSet {
         wall_clock_ms: offset * TICK_MS,
-        version: SetVersion::V5(OwnerStatement {
+        version: SetVersion::V6(OwnerStatement {
             checkpoint_interval_ms: interval_ms,
             ..OwnerStatement::default()
         }),

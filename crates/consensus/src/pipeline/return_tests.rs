@@ -21,7 +21,7 @@ fn start_pipeline(input_count: u32, statements: OwnerStatements) -> (BatchPipeli
     for tick in FIRST_TICK + 1..=FIRST_TICK + PERIOD_TICKS {
         let parent = pipeline.chain.get_highest();
         let batch = Batch::new(parent, tick, 0, Vec::new(), inputs.clone());
-        let batch = batch.into_version(BatchVersion::V5);
+        let batch = batch.into_version(BatchVersion::CURRENT);
         (pipeline.chain).add_batch(Arc::new(batch.with_statements(statements.clone())));
     }
     (pipeline, outbox)

@@ -82,8 +82,12 @@ fn batch_encoding_and_digest() {
     };
     let batch = Batch::with_aged_height(BATCH_ID, 11, 1_002, 6, vec![5], inputs);
     assert_eq!(
-        decode_batch("010000f0 0500000000000000 0600000000000000 00 00"),
+        decode_batch("010000f8 0500000000000000 0600000000000000 00 00"),
         batch
+    );
+    assert_eq!(
+        decode_batch("010000f0 0500000000000000 0600000000000000 00 00"),
+        batch.clone().into_version(BatchVersion::V5)
     );
     assert_eq!(
         decode_batch("010000e0 0500000000000000 0600000000000000 00 00"),
@@ -95,7 +99,7 @@ fn batch_encoding_and_digest() {
     };
     assert_eq!(
         decode_batch(
-            "010000f0 0500000000000000 0600000000000000 01 00 010900000000000000 0000000000 02 00"
+            "010000f8 0500000000000000 0600000000000000 01 00 010900000000000000 0000000000 02 00"
         ),
         batch.clone().with_statements(OwnerStatements {
             clocks: Some(clocks.into()),
@@ -104,7 +108,7 @@ fn batch_encoding_and_digest() {
     );
     assert_eq!(
         decode_batch(
-            "010000f0 0500000000000000 0600000000000000 02 02 0900000000000000 02 401f 07000000 00"
+            "010000f8 0500000000000000 0600000000000000 02 02 0900000000000000 02 401f 07000000 00"
         ),
         batch.clone().with_statements(OwnerStatements {
             clocks: Some(clocks.into()),

@@ -127,7 +127,7 @@ fn falsify_set(set: &InputSet, is_stalled: bool) -> InputSet {
     };
     let payload = &[1];
     InputSet {
-        version: SetVersion::V5(OwnerStatement {
+        version: SetVersion::V6(OwnerStatement {
             elapsed_clock_ms: set.tick << 32,
             is_stalled,
             ..OwnerStatement::default()
@@ -147,7 +147,7 @@ fn check_change_beside_late_owners(informed_replicas: ReplicaMask, is_stalled: b
         Message::Set(set) if [D, E].contains(&set.owner) => drop_if(to == A || is_faulty(to)),
         Message::Set(set) if is_faulty(set.owner) => {
             let mut false_set = falsify_set(set, is_stalled);
-            if let SetVersion::V5(statement) = &mut false_set.version
+            if let SetVersion::V6(statement) = &mut false_set.version
                 && !informed_replicas.is_empty()
             {
                 statement.elapsed_clock_ms = set.get_statement().unwrap().elapsed_clock_ms;
