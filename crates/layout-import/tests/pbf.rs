@@ -6,7 +6,7 @@ use rand::seq::SliceRandom;
 use vumara_layout::{BlockId, Layout};
 use vumara_layout_import::{Import, ImportOptions, import_layout};
 
-const STRINGS: [&[u8]; 27] = [
+const STRINGS: [&[u8]; 28] = [
     b"",
     b"railway",
     b"rail",
@@ -34,6 +34,7 @@ const STRINGS: [&[u8]; 27] = [
     b"maxspeed:forward",
     b"0",
     b"slow",
+    b"disused",
 ];
 /// Tags, as indexes into `STRINGS`.
 const RAIL: (u64, u64) = (1, 2);
@@ -54,6 +55,7 @@ const STRAIGHT_40: (u64, u64) = (22, 20);
 const SLASHED_SPEEDS: (u64, u64) = (13, 23);
 const FORWARD_0: (u64, u64) = (24, 25);
 const WORDED_SPEED: (u64, u64) = (13, 26);
+const DISUSED: (u64, u64) = (1, 27);
 /// 0.001 degrees, or 111 m, in the file's unit of 100 nanodegrees.
 const STEP: i64 = 10_000;
 
@@ -209,6 +211,60 @@ fn deleted_ways_and_copies_add_no_track_and_versions_are_refused() {
         import_groups(&[encode_line(3), way, newer_way]),
         "way=1: occurs in several",
     );
+}
+
+/// Field 4 of a node or way, with its version and visibility.
+fn encode_metadata(version: u64, is_visible: bool) -> Vec<u8> {
+    let fields = [(1, version), (6, is_visible.into())];
+    encode_bytes(4, &fields.map(|it| encode_number(it.0, it.1)).concat())
+}
+
+#[test]
+fn a_way_with_a_version_that_is_no_track_is_refused() {
+    let way = encode_way(1, &[1, 2], &[RAIL], &encode_metadata(1, true));
+    for (other_way, expects_time_filter) in [
+        (
+            encode_way(1, &[1, 2], &[DISUSED], &encode_metadata(2, true)),
+            true,
+        ),
+        (encode_way(1, &[1, 2], &[], &encode_metadata(2, true)), true),
+        (encode_way(1, &[], &[], &encode_metadata(2, false)), true),
+        (encode_way(1, &[1, 2], &[DISUSED], &[]), false),
+        (encode_way(1, &[2, 3], &[], &[]), false),
+    ] {
+        let message = import_groups(&[encode_line(3), way.clone(), other_way]).unwrap_err();
+        assert!(message.contains("way=1: occurs in several"), "{message}");
+        assert_eq!(message.contains("time-filter"), expects_time_filter);
+    }
+}
+
+#[test]
+fn an_untagged_copy_loses_no_tag() {
+    let mut groups = vec![
+        encode_line(1),
+        encode_node(2, 0, 2 * STEP, &[STOP, STATION_NAME]),
+        encode_node(3, 0, 3 * STEP, &[BUFFER_STOP]),
+        encode_node(4, 0, 4 * STEP, &[]),
+        encode_way(1, &[1, 2, 3, 4], &[RAIL, SPEED_120], &[]),
+    ];
+    let expected = import_groups(&groups).unwrap().digest();
+    groups.extend([encode_line(4), encode_way(1, &[1, 2, 3, 4], &[], &[])]);
+    for _ in 0..2 {
+        assert_eq!(import_groups(&groups).unwrap().digest(), expected);
+        groups.reverse();
+    }
+    groups.push(encode_node(3, STEP, 3 * STEP, &[]));
+    assert_refused(import_groups(&groups), "node=3: occurs in several");
+}
+
+#[test]
+fn a_map_with_junctions_and_without_node_tags_is_reported() {
+    for (tags, expects_warning) in [(&[][..], true), (&[SWITCH], false)] {
+        let groups = encode_junction(tags, &[&[180, 0], &[10]]);
+        let import = run_import(&encode_file("OsmSchema-V0.6", &groups)).unwrap();
+        let has_warning = import.warnings.concat().contains("no node of the track");
+        assert_eq!(has_warning, expects_warning, "{:?}", import.warnings);
+    }
 }
 
 #[test]

@@ -23,12 +23,15 @@
 //! These are refused:
 //!
 //! - Formats other than PBF with zlib, history files, and unknown `required_features`
+//! - A node or way in several versions, even if one is deleted or no track. An untagged copy with
+//!   the same geometry and no other version number is ignored.
 //! - A file that ends within a blob. PBF has no end marker, so one that is cut between two blobs
 //!   imports: verify the download's checksum.
 //! - Invalid coordinates, consecutive nodes over 100 km apart, or a node with over 64 tracks
 //! - More way nodes or blocks than 100,000 plus the file's size in bytes
 
 mod coincident_nodes;
+mod copies;
 mod junction;
 mod reader;
 mod speeds;
@@ -64,6 +67,10 @@ pub(crate) fn read_network(path: &Path, options: &ImportOptions) -> Result<Netwo
     if network.tracks.is_empty() {
         let reason = "no way with such a `railway` tag has 2 consecutive nodes in the file";
         return Err(LayoutError::new("railway_types", &options.railway_types, reason).into());
+    }
+    if !map.has_node_tags && network.switches.iter().any(|switch| switch.ports.len() > 2) {
+        let warning = "no node of the track has a tag, so all platforms, buffer stops, crossings and speeds of switches are missing; export the nodes with their tags";
+        network.warnings.push(warning.into());
     }
     network.warnings.insert(
         0,

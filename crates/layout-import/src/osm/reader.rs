@@ -12,6 +12,7 @@ use rayon::ThreadPoolBuilder;
 use rayon::iter::{ParallelBridge, ParallelIterator};
 use vumara_layout::{FormatError, LayoutError, sanitize_name};
 
+use super::copies::{ElementCopy, reconcile_copies};
 use super::speeds::{has_unclear_speed, parse_branch_speeds, parse_way_speeds};
 use crate::network::{Coordinate, SpeedPair};
 
@@ -70,6 +71,7 @@ pub(super) struct Map {
     pub unclear_speed_ways: Vec<i64>,
     /// An extract may lack nodes that its ways name.
     pub nodes: HashMap<i64, Node>,
+    pub has_node_tags: bool,
 }
 
 impl Map {
@@ -88,11 +90,18 @@ impl Map {
 
 #[derive(PartialEq)]
 struct WayRecord {
+    is_track: bool,
     node_ids: Vec<i64>,
     speeds_kmh: SpeedPair,
     has_unclear_speed: bool,
     /// The nodes whose coordinates the way itself stores.
     nodes: Vec<(i64, Node)>,
+}
+
+enum TrackElement {
+    Node(ElementCopy<Node>),
+    /// A copy of a track's way that is deleted, or not tagged as track.
+    Way(ElementCopy<WayRecord>),
 }
 
 /// Refuses a file whose track has more than `max_element_count` ways, nodes or node references.
@@ -110,50 +119,82 @@ pub(super) fn read_map(
         let reason = format!("exceeds {max_element_count}, the limit for a file of this size");
         Err(LayoutError::new("track_node_count", total, reason))
     };
-    let ways = collect_elements(path, "way", |element, strings| match element {
-        Element::Way(way) if way.info().visible() && is_track(&way, strings, railway_types) => {
-            count_elements(way.raw_refs().len().max(1))?;
-            Ok(Some((way.id(), convert_way(&way, strings)?)))
-        }
+    let is_live_track = |way: &Way, strings: &Strings| {
+        way.info().visible() && is_track(way, strings, railway_types)
+    };
+    let copy_way = |way: &Way, strings: &Strings| {
+        count_elements(way.raw_refs().len().max(1))?;
+        let record = convert_way(way, strings, is_live_track(way, strings))?;
+        Ok(ElementCopy {
+            id: way.id(),
+            version: way.info().version(),
+            has_tags: way.raw_tags().len() > 0,
+            content: way.info().visible().then_some(record),
+        })
+    };
+    let mut ways = collect_elements(path, |element, strings| match element {
+        Element::Way(way) if is_live_track(&way, strings) => copy_way(&way, strings).map(Some),
         _ => Ok(None),
     })?;
     check_file_length(path)?;
-    let node_ids: HashSet<i64> = (ways.iter())
-        .flat_map(|(_, way)| way.node_ids.iter().copied())
+    let way_ids = HashSet::<i64>::from_iter(ways.iter().map(|way| way.id));
+    let node_ids: HashSet<i64> = (ways.iter().flat_map(|way| &way.content))
+        .flat_map(|way| way.node_ids.iter().copied())
         .collect();
     element_count.store(0, Ordering::Relaxed);
-    let nodes = collect_elements(path, "node", |element, strings| {
-        let (id, longitude, latitude, tags) = match element {
-            Element::Node(node) if node_ids.contains(&node.id()) && node.info().visible() => (
+    let elements = collect_elements(path, |element, strings| {
+        let (id, position, version, is_visible, tags): (_, _, _, _, Tags) = match element {
+            Element::Way(way) if way_ids.contains(&way.id()) && !is_live_track(&way, strings) => {
+                return copy_way(&way, strings).map(|copy| Some(TrackElement::Way(copy)));
+            }
+            Element::Node(node) if node_ids.contains(&node.id()) => (
                 node.id(),
-                node.lon(),
-                node.lat(),
+                [node.lon(), node.lat()],
+                node.info().version(),
+                node.info().visible(),
                 resolve_tags(node.raw_tags(), strings).collect(),
             ),
-            Element::DenseNode(node)
-                if node_ids.contains(&node.id())
-                    && node.info().is_none_or(|info| info.visible()) =>
-            {
+            Element::DenseNode(node) if node_ids.contains(&node.id()) => {
                 let indexes = node
                     .raw_tags()
                     .map(|(key, value)| (key as u32, value as u32));
                 (
                     node.id(),
-                    node.lon(),
-                    node.lat(),
+                    [node.lon(), node.lat()],
+                    node.info().map(|info| info.version()),
+                    node.info().is_none_or(|info| info.visible()),
                     resolve_tags(indexes, strings).collect(),
                 )
             }
             _ => return Ok(None),
         };
         count_elements(1)?;
-        create_node(id, longitude, latitude, &tags).map(Some)
+        let node = is_visible.then(|| create_node(id, position, &tags));
+        Ok(Some(TrackElement::Node(ElementCopy {
+            id,
+            version,
+            has_tags: !tags.is_empty(),
+            content: node.transpose()?,
+        })))
+    })?;
+    let mut nodes = Vec::new();
+    for element in elements {
+        match element {
+            TrackElement::Node(node) => nodes.push(node),
+            TrackElement::Way(way) => ways.push(way),
+        }
+    }
+    let has_node_tags = nodes.iter().any(|node| node.has_tags);
+    let ways = reconcile_copies("way", ways, |left, right| left.node_ids == right.node_ids)?;
+    let nodes = reconcile_copies("node", nodes, |left, right| {
+        left.coordinate == right.coordinate
     })?;
     let mut map = Map {
         ways: Vec::new(),
         way_speeds_kmh: HashMap::new(),
         unclear_speed_ways: Vec::new(),
         nodes: HashMap::new(),
+        has_node_tags,
     };
     for (id, way) in ways {
         map.ways.push((id, way.node_ids));
@@ -166,12 +207,11 @@ pub(super) fn read_map(
     Ok(map)
 }
 
-/// Returns the converted elements by ascending id. `kind` names them in an error.
-fn collect_elements<T: Send + PartialEq>(
+/// Returns the converted elements in any order.
+fn collect_elements<T: Send>(
     path: &Path,
-    kind: &str,
-    convert: impl Fn(Element, &Strings) -> Result<Option<(i64, T)>, LayoutError> + Sync,
-) -> Result<Vec<(i64, T)>, FormatError> {
+    convert: impl Fn(Element, &Strings) -> Result<Option<T>, LayoutError> + Sync,
+) -> Result<Vec<T>, FormatError> {
     let convert_blob = |blob: osmpbf::Result<osmpbf::Blob>| -> Result<Vec<_>, FormatError> {
         match blob
             .map_err(convert_error)?
@@ -200,12 +240,6 @@ fn collect_elements<T: Send + PartialEq>(
     let lists: Vec<_> =
         pool.install(|| (blobs.par_bridge().map(convert_blob)).collect::<Result<_, _>>())?;
     elements.extend(lists.into_iter().flatten());
-    elements.sort_by_key(|(id, _)| *id);
-    elements.dedup();
-    if let Some(pair) = elements.windows(2).find(|pair| pair[0].0 == pair[1].0) {
-        let reason = "occurs in several versions; keep the newest with `osmium time-filter`";
-        return Err(LayoutError::new(kind, pair[0].0, reason).into());
-    }
     Ok(elements)
 }
 
@@ -263,28 +297,29 @@ fn is_track(way: &Way, strings: &Strings, railway_types: &[String]) -> bool {
     })
 }
 
-fn convert_way(way: &Way, strings: &Strings) -> Result<WayRecord, LayoutError> {
+fn convert_way(way: &Way, strings: &Strings, is_track: bool) -> Result<WayRecord, LayoutError> {
     let nodes = (way.refs().zip(way.node_locations()))
         .filter(|(_, location)| location.nano_lat() != UNDEFINED_NANO_LATITUDE)
-        .map(|(id, location)| create_node(id, location.lon(), location.lat(), &Tags::new()));
+        .map(|(id, location)| {
+            Ok((
+                id,
+                create_node(id, [location.lon(), location.lat()], &Tags::new())?,
+            ))
+        });
     let tags = resolve_tags(way.raw_tags(), strings).collect();
     Ok(WayRecord {
+        is_track,
         node_ids: way.refs().collect(),
         speeds_kmh: parse_way_speeds(&tags),
         has_unclear_speed: has_unclear_speed(&tags),
-        nodes: nodes.collect::<Result<_, _>>()?,
+        nodes: nodes.collect::<Result<_, LayoutError>>()?,
     })
 }
 
-fn create_node(
-    id: i64,
-    longitude: f64,
-    latitude: f64,
-    tags: &Tags,
-) -> Result<(i64, Node), LayoutError> {
+fn create_node(id: i64, [longitude, latitude]: [f64; 2], tags: &Tags) -> Result<Node, LayoutError> {
     let kind = classify_node(tags);
     let name = tags.get(&b"name"[..]).filter(|_| kind == NodeKind::Station);
-    let node = Node {
+    Ok(Node {
         coordinate: Coordinate::new(longitude, latitude, || format!("node/{id}"))?,
         kind,
         branch_speeds_kmh: parse_branch_speeds(tags),
@@ -292,8 +327,7 @@ fn create_node(
         station_name: name.map_or_else(String::new, |name| {
             sanitize_name(&String::from_utf8_lossy(name))
         }),
-    };
-    Ok((id, node))
+    })
 }
 
 fn classify_node(tags: &Tags) -> NodeKind {

@@ -25,6 +25,7 @@ fn import_map(nodes: &[(f64, f64, NodeKind)], ways: &[&[i64]]) -> Import {
         way_speeds_kmh: Default::default(),
         unclear_speed_ways: Vec::new(),
         nodes: (0..).zip(nodes.iter().map(create_node)).collect(),
+        has_node_tags: true,
     };
     derive_layout(
         build_network(&map, 500.0, u64::MAX).unwrap(),
