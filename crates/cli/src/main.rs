@@ -30,7 +30,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser, Subcommand};
 
-use crate::diagnostic::get_stdout;
+use crate::diagnostic::{get_output_error, get_stdout};
 
 /// A Byzantine-fault-tolerant movement-authority service for railways.
 #[derive(Parser)]
@@ -129,15 +129,24 @@ fn main() -> ExitCode {
         }
         Err(error) => error.exit(),
     };
-    let error = match run_command(arguments.command) {
-        Ok(exit_code) => return exit_code,
-        Err(error) => error,
-    };
-    if error
-        .downcast_ref::<io::Error>()
-        .is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe)
-    {
-        vumara_service::write_last_line(format!("error: {error:#}"));
+    let exit_code = run_command(arguments.command).unwrap_or_else(|error| {
+        if !error.downcast_ref().is_some_and(is_closed_pipe) {
+            vumara_service::write_last_line(format!("error: {error:#}"));
+        }
+        ExitCode::FAILURE
+    });
+    match get_output_error().filter(|error| !is_closed_pipe(error)) {
+        Some(error) => {
+            vumara_service::write_last_line(format!(
+                "error: the command has run, but its output is incomplete: {error}"
+            ));
+            ExitCode::FAILURE
+        }
+        None => exit_code,
     }
-    ExitCode::FAILURE
+}
+
+/// A reader such as `head` closes the pipe on purpose, which needs no message.
+fn is_closed_pipe(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::BrokenPipe
 }

@@ -90,13 +90,8 @@ impl DashboardArguments {
     }
 
     pub fn print_address(listener: &TcpListener) -> Result<()> {
-        // The audit log must not depend on standard output.
-        _ = writeln!(
-            get_stdout(),
-            "Dashboard: http://{}/",
-            listener.local_addr()?
-        );
-        Ok(())
+        let address = listener.local_addr()?;
+        Ok(writeln!(get_stdout(), "Dashboard: http://{address}/")?)
     }
 }
 

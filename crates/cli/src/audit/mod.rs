@@ -18,7 +18,7 @@ use vumara_observer::{add_stored_changes, list_epochs, parse_time};
 use vumara_protocol::AnswerCertificate;
 
 use crate::arguments::ClusterArgument;
-use crate::diagnostic::get_stdout;
+use crate::diagnostic::{get_fallible_stdout, get_stdout};
 use epochs::{
     EpochArguments, count_unverified_segments, describe_absent_epoch, describe_later_epoch,
     describe_loss, select_epoch, warn_of_loss,
@@ -166,7 +166,11 @@ fn check_omissions(omissions: &[String], allows_gaps: bool) -> Result<()> {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let output = &mut BufWriter::new(get_stdout());
+    let output: Box<dyn Write> = match arguments {
+        Arguments::Export { .. } | Arguments::Replay { .. } => Box::new(get_fallible_stdout()),
+        _ => Box::new(get_stdout()),
+    };
+    let output = &mut BufWriter::new(output);
     match arguments {
         Arguments::Verify {
             log,

@@ -13,7 +13,7 @@ use vumara_observer::format_time;
 use vumara_protocol::BatchId;
 
 use crate::console::describe_owner;
-use crate::diagnostic::get_stdout;
+use crate::diagnostic::get_fallible_stdout;
 
 /// Writes one line.
 pub fn write_json(output: &mut impl Write, value: &impl Serialize) -> Result<()> {
@@ -22,7 +22,7 @@ pub fn write_json(output: &mut impl Write, value: &impl Serialize) -> Result<()>
 
 /// Returns after `timeout`, or fails once the reader of standard output has closed it.
 pub fn wait_for_closed_output(timeout: Duration) -> Result<()> {
-    let stdout = get_stdout().0;
+    let stdout = get_fallible_stdout().0;
     // Errors and hang-ups are reported whatever the requested events are.
     let descriptors = &mut [PollFd::new(&stdout, PollFlags::empty())];
     let timeout = timeout.try_into()?;

@@ -20,7 +20,7 @@ pub struct Display {
 impl Display {
     pub fn new(output: StandardOutput, area_count: usize) -> Self {
         Self {
-            is_terminal: output.0.is_terminal(),
+            is_terminal: output.0.0.is_terminal(),
             output,
             area_count,
             previous: Default::default(),

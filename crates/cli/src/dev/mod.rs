@@ -17,7 +17,7 @@ use display::Display;
 use observer::{DashboardProcess, start_dashboard};
 use setup::LocalRailway;
 
-use crate::diagnostic::get_stdout;
+use crate::diagnostic::{get_output_error, get_stdout};
 
 /// Keeps every process far below a limit of 1,024 open files.
 const CONNECTION_SETS_PER_CLASS: u32 = 4;
@@ -77,7 +77,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         .duration_s
         .map_or(Duration::MAX, |seconds| Duration::from_secs(seconds.into()));
     let mut display_time = DISPLAY_INTERVAL;
-    while !interrupt.is_raised() && start.elapsed() < duration {
+    while !interrupt.is_raised() && get_output_error().is_none() && start.elapsed() < duration {
         thread::sleep(TICK);
         for message in replicas
             .restart_exited()?

@@ -122,7 +122,7 @@ pub fn run(mut arguments: Arguments) -> Result<ExitCode> {
     let (console, plan) = connect_and_plan(&arguments, &mut known, started_us)?;
     let certificate_file = arguments.create_certificate_file()?;
 
-    // Output follows the last command, so that a closed pipe cannot leave an area half stopped.
+    // Output follows the last command, so that a blocked pipe cannot leave an area half stopped.
     let mut session = Session::new(console);
     let execution = Execution::run(&mut session, &mut known, action, plan, !arguments.json);
     let report = execution.create_report(&known, None);
@@ -130,14 +130,14 @@ pub fn run(mut arguments: Arguments) -> Result<ExitCode> {
         true => format_json(&report.to_json(action.has_reasons()))?,
         false => report.format_text(),
     };
-    let (status, print_result) = (report.status, get_stdout().write_all(text.as_bytes()));
+    let status = report.status;
+    get_stdout().write_all(text.as_bytes())?;
     if let Some(error) = &execution.failure {
         print_diagnostic!("error: {error:#}");
         print_diagnostic!("{UNKNOWN_RESULT_ADVICE}");
     }
     arguments.save_certificates(certificate_file, &execution.list_certificates())?;
     execution.save_links(&mut session, &mut known, arguments.certificate.is_some());
-    check_print_result(print_result)?;
     Ok(status.to_exit_code())
 }
 
@@ -165,15 +165,6 @@ impl Arguments {
 
 fn format_json(document: &serde_json::Value) -> serde_json::Result<String> {
     Ok(serde_json::to_string_pretty(document)? + "\n")
-}
-
-fn check_print_result(result: io::Result<()>) -> Result<()> {
-    match result {
-        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
-            bail!("the commands were sent, but their result cannot be printed: {error}")
-        }
-        _ => Ok(()),
-    }
 }
 
 /// Resolves names in the cluster's current layout. Only a stop whose names the console knows does

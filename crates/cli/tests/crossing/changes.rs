@@ -1,6 +1,7 @@
 //! Changes of one area's configuration.
 
 use std::fs;
+use std::process::{Command, Stdio};
 
 use serde_json::{Value, json};
 use vumara_authority::TrainId;
@@ -12,7 +13,7 @@ use vumara_server::initialize_cluster;
 
 use crate::console::Console;
 use crate::network::{RunningNetwork, create_line, create_options, divide_blocks};
-use crate::support::{TIMEOUT, run_vumara, wait_until};
+use crate::support::{BINARY, TIMEOUT, assert_refused, run_vumara, wait_until};
 use crate::train::{Train, run_to_ends};
 
 pub fn run_command(network: &RunningNetwork, arguments: &str) -> String {
@@ -127,22 +128,53 @@ fn two_running_clusters_gain_a_border_by_changes() {
     train.wait_for_holdings(&network, &[0, 1]);
 }
 
+/// Writes `AREA.json`, with the block `Siding-AREA` at the same coordinates for every area.
+fn export_layout_with_siding(network: &RunningNetwork, area: u32) {
+    let options = format!("--cluster area-{area} --output {area}.json");
+    run_command(network, &format!("change export-layout {options}"));
+    let file = network.directory.path().join(format!("{area}.json"));
+    let mut layout: Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+    let ends = [0, 1].map(|it| json!({"name": format!("s{it}"), "x_m": 400 * it, "y_m": 50}));
+    layout["boundaries"].as_array_mut().unwrap().extend(ends);
+    let block = json!({"name": format!("Siding-{area}"), "length_m": 400, "links": [["s0", "s1"]]});
+    layout["blocks"].as_array_mut().unwrap().push(block);
+    fs::write(&file, layout.to_string()).unwrap();
+}
+
+#[test]
+fn confirmation_runs_all_steps_although_its_output_cannot_be_written() {
+    let network = RunningNetwork::start(&create_line(&[0, 1]), 1);
+    export_layout_with_siding(&network, 0);
+    run_command(
+        &network,
+        "change prepare --cluster area-0 --layout 0.json --output 0.change",
+    );
+    let confirm_change = |dispatcher: u32, stdout: Stdio| {
+        let arguments = format!(
+            "change confirm 0.change --cluster area-0 --dispatcher {dispatcher} --timeout-s 60"
+        );
+        let mut command = Command::new(BINARY);
+        command.current_dir(network.directory.path()).stdout(stdout);
+        command.args(arguments.split(' ')).output().unwrap()
+    };
+    let full_device = fs::File::create("/dev/full").unwrap();
+    assert_refused(
+        &confirm_change(0, full_device.into()),
+        &["the command has run, but its output is incomplete"],
+    );
+    let closed_pipe = std::io::pipe().unwrap().1;
+    let output = confirm_change(1, closed_pipe.into());
+    assert!(output.status.success(), "{output:?}");
+    let console = Console(&network, 0, 0);
+    console.run_json("show-block Siding-0", 0, "applied not_concerned");
+    assert_eq!(console.count_restrictions(), [0, 0]);
+}
+
 #[test]
 fn confirmation_checks_against_the_current_layouts_of_other_areas() {
     let mut network = RunningNetwork::start(&create_line(&[0, 1]), 1);
     let directory = network.directory.path().to_owned();
-    for area in 0..2 {
-        let options = format!("--cluster area-{area} --output {area}.json");
-        run_command(&network, &format!("change export-layout {options}"));
-        let file = directory.join(format!("{area}.json"));
-        let mut layout: Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
-        let ends = [0, 1].map(|it| json!({"name": format!("s{it}"), "x_m": 400 * it, "y_m": 50}));
-        layout["boundaries"].as_array_mut().unwrap().extend(ends);
-        let block =
-            json!({"name": format!("Siding-{area}"), "length_m": 400, "links": [["s0", "s1"]]});
-        layout["blocks"].as_array_mut().unwrap().push(block);
-        fs::write(&file, layout.to_string()).unwrap();
-    }
+    (0..2).for_each(|area| export_layout_with_siding(&network, area));
     apply_change(&network, 1, "--layout 1.json", "");
     let changes_file = directory.join("area-1/changes.bin");
     fs::remove_file(&changes_file).unwrap();

@@ -34,7 +34,7 @@ use self::summary::{Summary, is_confined};
 use super::action::{Action, DeviceArgument, check_serial_count};
 use super::order::RANDOM_IDS;
 use super::selection::{AreaScope, Selection};
-use super::{Arguments, check_print_result, format_json};
+use super::{Arguments, format_json};
 use crate::console::Status;
 use crate::diagnostic::get_stdout;
 
@@ -89,13 +89,8 @@ pub fn run(
     };
     let certificate_file = arguments.create_certificate_file()?;
 
-    // Only this thread prints, so that a blocked or closed pipe delays no command.
-    let mut print_result = Ok(());
-    let mut print_text = |text: String| {
-        if print_result.is_ok() {
-            print_result = get_stdout().write_all(text.as_bytes());
-        }
-    };
+    // Only this thread prints, so that a blocked pipe delays no command.
+    let print_text = |text: String| _ = get_stdout().write_all(text.as_bytes());
     let mut print_report = |report: &mut AreaReport<'_>| {
         if !arguments.json {
             print_text(report.format_new_text());
@@ -140,7 +135,6 @@ pub fn run(
     });
     let certificates = Vec::from_iter(reports.into_iter().flat_map(|it| it.certificates));
     arguments.save_certificates(certificate_file, &certificates)?;
-    check_print_result(print_result)?;
     Ok(summary.status.to_exit_code())
 }
 
