@@ -38,10 +38,13 @@
 //! - **4,000,000,000:** A network in place of the one cluster
 //! - **5,000,000,000:** The 4 ranges repeat with switches, so 6,000,000,000 also has changes,
 //!   8,000,000,000 upgrades, and 9,000,000,000 networks.
-//! - **10,000,000,000:** All of those but the networks repeat with 2 liars that attack progress
-//!   throughout. One or 2 correct replicas have a round trip of up to 150 ms, syncs that take up to
-//!   50 ms more, or down to an eighth of a processor. The longest wait is 1 s, plus 12 times the
-//!   longest hop and sync.
+//! - **10,000,000,000:** All 8 ranges repeat with 2 liars that attack progress throughout. One or 2
+//!   correct replicas have a round trip of up to 150 ms, syncs that take up to 50 ms more, or down
+//!   to an eighth of a processor.
+//! - **20,000,000,000:** Those 8 ranges repeat with a round trip of 5 to 150 ms for each pair of
+//!   sites, and half of them with 0.1% loss.
+//!
+//! The deadline is 1 s in every range.
 //!
 //! # Switches
 //!
@@ -103,8 +106,9 @@ pub use network::Delivery;
 pub use oracle::DiskUse;
 pub use report::{Check, Effect, Report, Violation, Waits};
 pub use schedule::{
-    EXHAUSTION_SEED_OFFSET, FIRST_AREA_SEED, FIRST_CHANGE_SEED, FIRST_SWITCH_SEED,
-    FIRST_UNEQUAL_SEED, FIRST_UPGRADE_SEED, MIN_FAULTY_TICK_COUNT, run_seed, run_seed_variant,
+    EXHAUSTION_SEED_OFFSET, FIRST_AREA_SEED, FIRST_CHANGE_SEED, FIRST_DISTANT_SEED,
+    FIRST_SWITCH_SEED, FIRST_UNEQUAL_SEED, FIRST_UPGRADE_SEED, MIN_FAULTY_TICK_COUNT, run_seed,
+    run_seed_variant,
 };
 pub use search::{Attack, Outcome, Profile, climb_strategies};
 pub use simulation::Simulation;

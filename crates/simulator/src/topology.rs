@@ -5,7 +5,7 @@ use rand::RngExt;
 use vumara_consensus::message::Message;
 use vumara_protocol::{Priority, REPLICA_COUNT, ReplicaId};
 
-const SITE_COUNT: usize = 4;
+pub(crate) const SITE_COUNT: usize = 4;
 const LOCAL_DELAY_US: Micros = 100;
 const PACKET_PAYLOAD_BYTES: u64 = 1_200;
 /// What the congestion control of a saturated connection keeps in the queue that all of them share.

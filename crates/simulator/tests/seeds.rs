@@ -1,9 +1,10 @@
 //! The fixed quick subset of the seeds.
 
 use vumara_simulator::{
-    AREA_UPGRADE_SEED_OFFSET, EXHAUSTION_SEED_OFFSET, Effect, FIRST_AREA_SEED, FIRST_CHANGE_SEED,
-    FIRST_SWITCH_SEED, FIRST_UNEQUAL_SEED, FIRST_UPGRADE_SEED, MIN_FAULTY_TICK_COUNT,
-    interleave_seeds, run_campaign, run_seed, run_seed_variant,
+    AREA_UPGRADE_SEED_OFFSET, Check, EXHAUSTION_SEED_OFFSET, Effect, FIRST_AREA_SEED,
+    FIRST_CHANGE_SEED, FIRST_DISTANT_SEED, FIRST_SWITCH_SEED, FIRST_UNEQUAL_SEED,
+    FIRST_UPGRADE_SEED, MIN_FAULTY_TICK_COUNT, interleave_seeds, run_campaign, run_seed,
+    run_seed_variant,
 };
 
 const CHANGE_EFFECTS: [Effect; 4] = [
@@ -98,15 +99,48 @@ fn quick_subset_with_upgrades_passes() {
 /// In the seed at offset 14, the logs reach their limit.
 #[test]
 fn quick_subset_with_exhaustion_passes() {
-    let seeds = EXHAUSTION_SEED_OFFSET + 8..EXHAUSTION_SEED_OFFSET + 16;
+    let seeds = EXHAUSTION_SEED_OFFSET..EXHAUSTION_SEED_OFFSET + 16;
     let summary = run_campaign(seeds, 2, |_, _| {});
     assert_eq!(summary.failed_seeds, [0u64; 0]);
 }
 
+/// Lists 16 seeds with one cluster, and one of each other range.
+fn list_quick_seeds(first_seed: u64) -> impl Iterator<Item = u64> + Send {
+    let offsets = [
+        FIRST_CHANGE_SEED,
+        FIRST_UPGRADE_SEED,
+        FIRST_AREA_SEED,
+        FIRST_SWITCH_SEED,
+    ];
+    (0..16)
+        .chain(offsets)
+        .map(move |offset| first_seed + offset)
+}
+
 #[test]
-fn quick_subset_with_unequal_replicas_passes() {
-    let seeds = FIRST_UNEQUAL_SEED..FIRST_UNEQUAL_SEED + 16;
-    assert_eq!(run_campaign(seeds, 2, |_, _| {}).failed_seeds, [0u64; 0]);
+fn quick_subsets_with_unequal_replicas_and_distant_sites_fail_no_check_but_the_deadline() {
+    let seeds = list_quick_seeds(FIRST_UNEQUAL_SEED).chain(list_quick_seeds(FIRST_DISTANT_SEED));
+    let mut counts = run_campaign(seeds, 2, |_, _| {}).failure_counts;
+    counts.remove(&Check::Deadline);
+    assert_eq!(counts, Default::default());
+}
+
+fn check_first_seeds(first_seed: u64) {
+    for seed in list_quick_seeds(first_seed).chain(first_seed + 16..first_seed + 100) {
+        assert_eq!(run_seed(seed).violations, [], "seed={seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "check: Deadline")]
+fn first_seeds_with_unequal_replicas_keep_the_deadline() {
+    check_first_seeds(FIRST_UNEQUAL_SEED);
+}
+
+#[test]
+#[should_panic(expected = "check: Deadline")]
+fn first_seeds_with_distant_sites_keep_the_deadline() {
+    check_first_seeds(FIRST_DISTANT_SEED);
 }
 
 #[test]
@@ -225,36 +259,92 @@ fn seed_with_a_proposal_after_a_stall_has_a_valid_history() {
     assert_eq!(run_seed(6_000_030_162).violations, []);
 }
 
-/// Runs the faults of `seeds` with other delays, so that no change of timing can hide an open bug.
-fn check_variants(seeds: &[u64]) {
-    for variant in 0..40 {
-        for seed in seeds {
-            assert_eq!(
-                run_seed_variant(*seed, variant).violations,
-                [],
-                "seed={seed} variant={variant}"
-            );
-        }
+/// Runs the faults of `seed` with other delays, so that no change of timing can hide an open bug.
+fn check_variants(seed: u64) {
+    check_variant_range(seed, 0..40);
+}
+
+fn check_variant_range(seed: u64, variants: std::ops::Range<u64>) {
+    for variant in variants {
+        let violations = run_seed_variant(seed, variant).violations;
+        assert_eq!(violations, [], "variant={variant}");
     }
 }
 
 /// A report waits behind those of an outage under load, or its sensor still skips it. See `journal/deadline-tail.md`.
 #[test]
 #[should_panic(expected = "check: Deadline")]
-fn seeds_with_a_late_report_after_an_outage_keep_the_deadline() {
-    check_variants(&[30_001_604, 2_031_171_061, 5_000_040_903]);
+fn seed_30001604_has_no_late_report_after_an_outage() {
+    check_variants(30_001_604);
+}
+
+#[test]
+#[should_panic(expected = "check: Deadline")]
+fn seed_2031171061_has_no_late_report_after_an_outage() {
+    // Each variant takes a minute, and these two have had the miss.
+    check_variant_range(2_031_171_061, 5..7);
+}
+
+#[test]
+#[should_panic(expected = "check: Deadline")]
+fn seed_5000040903_has_no_late_report_after_an_outage() {
+    check_variants(5_000_040_903);
 }
 
 /// After an outage beside 2 liars, the open ticks end, and then a new session or a command needs 2 orderings.
 #[test]
 #[should_panic(expected = "check: Deadline")]
-fn seeds_with_two_orderings_after_an_outage_keep_the_deadline() {
-    check_variants(&[920_010, 5_000_100_206, 40_019_913]);
+fn seed_920010_has_time_for_two_orderings_after_an_outage() {
+    check_variants(920_010);
+}
+
+#[test]
+#[should_panic(expected = "check: Deadline")]
+fn seed_5000100206_has_time_for_two_orderings_after_an_outage() {
+    check_variants(5_000_100_206);
+}
+
+#[test]
+#[should_panic(expected = "check: Deadline")]
+fn seed_40019913_has_time_for_two_orderings_after_an_outage() {
+    check_variants(40_019_913);
 }
 
 /// A needed replica that is distant or slow returns beside 2 liars.
 #[test]
 #[should_panic(expected = "check: Deadline")]
-fn seeds_with_liars_beside_unequal_replicas_keep_the_stated_bound() {
-    check_variants(&[10_003_000_652, 10_005_000_014, 10_000_000_316]);
+fn seed_10003000652_keeps_the_deadline_beside_unequal_replicas() {
+    check_variants(10_003_000_652);
+}
+
+#[test]
+#[should_panic(expected = "check: Deadline")]
+fn seed_10005000014_keeps_the_deadline_beside_unequal_replicas() {
+    check_variants(10_005_000_014);
+}
+
+#[test]
+#[should_panic(expected = "check: Deadline")]
+fn seed_10000000316_keeps_the_deadline_beside_unequal_replicas() {
+    check_variants(10_000_000_316);
+}
+
+#[test]
+#[should_panic(expected = "check: Deadline")]
+fn seed_10000002059_keeps_the_deadline_beside_unequal_replicas() {
+    check_variants(10_000_002_059);
+}
+
+/// A restarted train needs 3 orderings: a probe, its open and its request. The liars make each take 300 to 420 ms.
+#[test]
+#[should_panic(expected = "check: Deadline")]
+fn network_seed_9000000011_keeps_the_deadline() {
+    assert_eq!(run_seed(9_000_000_011).violations, []);
+}
+
+/// A request just misses the last tick before an upgrade. No tick ends for 650 ms, and liars then split the first ones.
+#[test]
+#[should_panic(expected = "check: Deadline")]
+fn network_seed_4900000014_keeps_the_deadline() {
+    assert_eq!(run_seed(4_900_000_014).violations, []);
 }

@@ -1,7 +1,7 @@
 //! One area's replicas, before and after its recovery.
 
 use crate::deployment::Deployment;
-use crate::schedule::Scheduler;
+use crate::schedule::{Conditions, Scheduler};
 use crate::{Config, Fault, MILLISECOND, Micros, Random, Simulation, Stop, SwitchConfig};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -41,6 +41,7 @@ pub(super) struct Area {
     pub(super) streams: Vec<Stream>,
     pub(super) recoveries: Vec<vumara_history::Recovery>,
     tick_interval_us: Micros,
+    conditions: Conditions,
     recovery_keys: [SigningKey; RECOVERY_KEY_COUNT],
 }
 
@@ -49,16 +50,23 @@ pub(super) fn list_addresses() -> [SocketAddr; REPLICA_COUNT] {
     std::array::from_fn(|index| ([127, 0, 0, 1], 1 + index as u16).into())
 }
 
-fn draw_config(tick_interval_us: Micros, random: &mut Random) -> Config {
+fn draw_config(tick_interval_us: Micros, conditions: Conditions, random: &mut Random) -> Config {
     let mut config = Config::draw(random.random::<u32>().into(), random);
     config.settings.min_tick_interval_us = tick_interval_us;
     config.settings.tick_interval_us = tick_interval_us;
     (config.spare_block_count, config.confirmation_window_ms) = (0, 60_000);
+    conditions.adjust_config(&mut config);
     config
 }
 
 impl Epoch {
-    fn start(config: Config, deployment: Deployment, now: Micros, random: &mut Random) -> Self {
+    fn start(
+        config: Config,
+        conditions: Conditions,
+        deployment: Deployment,
+        now: Micros,
+        random: &mut Random,
+    ) -> Self {
         let signers = Vec::from_iter(config.faulty.iter().map(|it| deployment.get_identity(it)));
         let variants = [
             StatementFault::ForgedManifest,
@@ -73,7 +81,10 @@ impl Epoch {
             switch,
         });
         Self {
-            scheduler: Scheduler::start_area(Simulation::without_clients(config, deployment, now)),
+            scheduler: Scheduler::start_area(
+                Simulation::without_clients(config, deployment, now),
+                conditions,
+            ),
             lie: lie.filter(|_| random.random()),
         }
     }
@@ -88,11 +99,12 @@ impl Area {
         area: &vumara_layout::Area,
         switches: Option<SwitchConfig>,
         tick_interval_us: Micros,
+        conditions: Conditions,
         random: &mut Random,
     ) -> Self {
         let config = Config {
             switches,
-            ..draw_config(tick_interval_us, random)
+            ..draw_config(tick_interval_us, conditions, random)
         };
         let mut deployment = Deployment::with_layout(&config, area.layout.clone(), random);
         let recovery_keys = std::array::from_fn(|_| SigningKey::from_seed(random.random()));
@@ -109,11 +121,12 @@ impl Area {
             deployment.false_statements = sign_manifest(&file, [&recovery_keys[0]].into_iter());
         }
         Self {
-            epochs: vec![Epoch::start(config, deployment, 0, random)],
+            epochs: vec![Epoch::start(config, conditions, deployment, 0, random)],
             is_lifting: false,
             streams: Vec::new(),
             recoveries: Vec::new(),
             tick_interval_us,
+            conditions,
             recovery_keys,
         }
     }
@@ -178,7 +191,8 @@ impl Area {
         deployment.statements =
             sign_manifest(&file, self.recovery_keys.sample(random, RECOVERY_QUORUM));
         (self.epochs).push(Epoch::start(
-            draw_config(self.tick_interval_us, random),
+            draw_config(self.tick_interval_us, self.conditions, random),
+            self.conditions,
             deployment,
             now,
             random,

@@ -14,6 +14,7 @@ mod upgrade;
 use crate::device_network::Segment;
 use crate::operator::ChangeStep;
 use crate::railway::{REPORT_INTERVAL_MS, TRAIN_COUNT};
+use crate::schedule::Conditions;
 use crate::switches::{Controller, Switches, TaskId};
 use crate::{Check, Effect, MILLISECOND, Micros, Random, Report, SwitchConfig};
 use area::Area;
@@ -92,7 +93,13 @@ impl Railway {
                     true => upgrade::TICK_INTERVAL_US,
                     false => area::TICK_INTERVAL_US,
                 };
-                Area::start(it, switches, tick_interval_us, &mut random)
+                Area::start(
+                    it,
+                    switches,
+                    tick_interval_us,
+                    Conditions::from_seed(seed),
+                    &mut random,
+                )
             })
             .collect();
         let mut processes: Vec<_> = (0..=CONSOLE_INDEX)

@@ -21,6 +21,8 @@ pub(super) struct StoredFiles {
     pub(super) stops: BTreeSet<AreaId>,
     pub(super) blocks: BTreeMap<AreaId, Vec<HeldBlock>>,
     pub(super) sessions: BTreeMap<AreaId, SessionId>,
+    /// The application restores no session.
+    pub(super) omits_sessions: bool,
 }
 
 pub(super) struct DeviceProcess {

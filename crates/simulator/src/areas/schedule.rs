@@ -296,3 +296,36 @@ impl Railway {
         self.check_catch_up();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The trains restart while one of two areas is dead. It returns when the other one dies.
+    fn restart_trains_beside_a_dead_area(omits_sessions: bool) {
+        for seed in 0..2 {
+            let mut railway = Railway::start(seed, 2, None, None, Random::seed_from_u64(seed));
+            railway.run_for(2 * SECOND);
+            railway.stop_area(AreaId(0), 6 * SECOND);
+            for index in 0..railway.trains.len() {
+                railway.processes[index].files.omits_sessions = omits_sessions;
+                railway.restart_train(index);
+            }
+            railway.run_for(6 * SECOND);
+            railway.stop_area(AreaId(1), 6 * SECOND);
+            railway.run_for(4 * SECOND);
+            assert_eq!(railway.finish().violations, [], "seed={seed}");
+        }
+    }
+
+    #[test]
+    fn train_with_stored_sessions_keeps_the_deadline_beside_a_dead_area() {
+        restart_trains_beside_a_dead_area(false);
+    }
+
+    #[test]
+    #[should_panic(expected = "check: Deadline")]
+    fn train_without_stored_sessions_keeps_the_deadline_beside_a_dead_area() {
+        restart_trains_beside_a_dead_area(true);
+    }
+}

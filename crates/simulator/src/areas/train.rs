@@ -69,6 +69,9 @@ impl Train {
         for (&area, blocks) in &process.files.blocks {
             client.restore_blocks(HANDLE, area, blocks.clone());
         }
+        if process.files.omits_sessions {
+            return;
+        }
         for area in (0..areas.len() as u32).map(AreaId) {
             let session = process.files.sessions.get(&area).copied();
             client.restore_session(HANDLE, area, session.unwrap_or_default());

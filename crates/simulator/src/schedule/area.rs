@@ -1,6 +1,6 @@
 //! The faults of one cluster of a network.
 
-use super::{Event, Scheduler};
+use super::{Conditions, Event, Scheduler};
 use crate::{Random, Simulation};
 use rand::SeedableRng;
 
@@ -22,11 +22,11 @@ const EVENTS: [Event; 12] = [
 
 impl Scheduler {
     /// Begins the lasting faults of `simulation`.
-    pub(crate) fn start_area(simulation: Simulation) -> Self {
+    pub(crate) fn start_area(simulation: Simulation, conditions: Conditions) -> Self {
         let seed = simulation.world.config.seed;
         let mut random = Random::seed_from_u64(seed);
         random.set_stream(1);
-        let mut scheduler = Self::with_simulation(simulation, seed, random);
+        let mut scheduler = Self::with_simulation(simulation, seed, conditions, random);
         scheduler.begin_lasting_faults();
         scheduler
     }

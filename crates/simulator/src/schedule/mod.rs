@@ -7,6 +7,7 @@ mod unequal;
 mod upgrades;
 
 pub use exhaustion::EXHAUSTION_SEED_OFFSET;
+pub(crate) use unequal::Conditions;
 
 use crate::fault::MAX_TOLERATED_SLOWNESS_US;
 use crate::railway::LINE_BLOCK_COUNT;
@@ -35,6 +36,8 @@ pub const FIRST_AREA_SEED: u64 = 4_000_000_000;
 pub const FIRST_SWITCH_SEED: u64 = 5_000_000_000;
 /// From this seed on, all earlier ranges repeat with unequal correct replicas, and 2 liars that attack progress.
 pub const FIRST_UNEQUAL_SEED: u64 = 2 * FIRST_SWITCH_SEED;
+/// From this seed on, the ranges before [`FIRST_UNEQUAL_SEED`] repeat with a round trip of up to 150 ms for each pair of sites.
+pub const FIRST_DISTANT_SEED: u64 = 2 * FIRST_UNEQUAL_SEED;
 /// Faults go on for this much longer if there are switches.
 const SWITCH_DURATION_US: Micros = 4 * SECOND;
 /// Faults go on for at most this long during a key change, and a quarter of it during another.
@@ -79,6 +82,7 @@ pub(crate) struct Scheduler {
     random: Random,
     /// For the faults of [`Self::inject_device_faults`], so that they leave the others in place.
     device_random: Random,
+    conditions: Conditions,
     faulty: ReplicaMask,
     has_twins: bool,
     /// The active faults that end, with their end times.
@@ -115,9 +119,8 @@ impl Scheduler {
         // The simulation uses stream 0 of the same seed.
         random.set_stream(1);
         let mut config = Config::draw(seed + variant, &mut random);
-        if seed >= FIRST_UNEQUAL_SEED {
-            unequal::add_handicaps(&mut config);
-        }
+        let conditions = Conditions::from_seed(seed);
+        conditions.adjust_config(&mut config);
         config.switches = switches.map(|switches| SwitchConfig {
             is_controlled: seed % FIRST_SWITCH_SEED < FIRST_CHANGE_SEED || !seed.is_multiple_of(3),
             ..switches
@@ -129,20 +132,22 @@ impl Scheduler {
         if exhaustion::has_exhaustion(seed) {
             exhaustion::limit_log(&mut config);
         }
-        // The limit for unequal replicas is that of one input, and a lift without a serial takes two.
-        let simulation = match Simulation::new(config) {
-            simulation if seed >= FIRST_UNEQUAL_SEED => simulation,
-            simulation => simulation.omit_serials(),
-        };
-        Self::with_simulation(simulation, seed, random)
+        let simulation = Simulation::new(config).omit_serials();
+        Self::with_simulation(simulation, seed, conditions, random)
     }
 
-    fn with_simulation(simulation: Simulation, seed: u64, random: Random) -> Self {
+    fn with_simulation(
+        simulation: Simulation,
+        seed: u64,
+        conditions: Conditions,
+        random: Random,
+    ) -> Self {
         let config = &simulation.world.config;
         let mut device_random = Random::seed_from_u64(seed);
         device_random.set_stream(u64::MAX);
         Self {
             device_random,
+            conditions,
             faulty: config.faulty,
             has_twins: config.has_twins,
             simulation,
@@ -384,7 +389,7 @@ impl Scheduler {
 
     /// These stay in place to the end, and the deadline holds in spite of them.
     fn begin_lasting_faults(&mut self) {
-        if self.simulation.world.config.seed >= FIRST_UNEQUAL_SEED {
+        if self.conditions == Conditions::UnequalReplicas {
             self.begin_obstruction();
         }
         if self.simulation.world.config.spare_block_count > 0 {

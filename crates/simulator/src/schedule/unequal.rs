@@ -1,7 +1,8 @@
-//! Draws clusters whose correct replicas are unequal, beside 2 liars that attack progress.
+//! Draws clusters with distant sites, and those whose correct replicas are unequal beside 2 liars.
 
-use super::Scheduler;
-use crate::{Behaviour, Config, Fault, MILLISECOND, Micros, Random, SECOND, Topology};
+use super::{FIRST_DISTANT_SEED, FIRST_UNEQUAL_SEED, Scheduler};
+use crate::topology::SITE_COUNT;
+use crate::{Behaviour, Config, Fault, MILLISECOND, Random, Topology};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use vumara_adversary::peer::{Obstruction, PeerFault};
@@ -9,16 +10,56 @@ use vumara_protocol::{MAX_FAULTY_COUNT, ReplicaId};
 
 const DISTANT_SITE: usize = 3;
 
-/// Returns the bound that `docs/design.md` states for liars beside unequal replicas.
-fn compute_wait_limit(config: &Config) -> Micros {
-    let sync_us = config.sync_us + config.extra_sync_us.iter().max().unwrap_or(&0);
-    SECOND + 12 * (config.topology.compute_max_delay() + sync_us)
+/// What a range of seeds changes in each drawn cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Conditions {
+    Ordinary,
+    /// See [`FIRST_UNEQUAL_SEED`].
+    UnequalReplicas,
+    /// See [`FIRST_DISTANT_SEED`].
+    DistantSites,
+}
+
+impl Conditions {
+    pub(crate) fn from_seed(seed: u64) -> Self {
+        match seed {
+            FIRST_DISTANT_SEED.. => Self::DistantSites,
+            FIRST_UNEQUAL_SEED.. => Self::UnequalReplicas,
+            _ => Self::Ordinary,
+        }
+    }
+
+    pub(crate) fn adjust_config(self, config: &mut Config) {
+        let mut random = Random::seed_from_u64(config.seed);
+        random.set_stream(2);
+        match self {
+            Self::Ordinary => {}
+            Self::UnequalReplicas => add_handicaps(config, random),
+            Self::DistantSites => draw_site_delays(config, random),
+        }
+    }
+}
+
+/// Gives each pair of sites its own round trip of up to 150 ms, and half of the clusters 0.1% loss.
+fn draw_site_delays(config: &mut Config, mut random: Random) {
+    let mut topology = Topology {
+        jitter_us: config.topology.jitter_us,
+        loss_per_million: random.random_range(0..2) * 1_000,
+        ..Topology::with_delay(0)
+    };
+    for first in 0..SITE_COUNT {
+        for second in 0..first {
+            let round_trip_ms = [5, 8, 12, 45, 50, 60, 100, 150].choose(&mut random);
+            let delay_us = round_trip_ms.expect("the list is not empty") * MILLISECOND / 2;
+            topology.delays_us[first][second] = delay_us;
+            topology.delays_us[second][first] = delay_us;
+        }
+    }
+    config.topology = topology;
 }
 
 /// Gives 1 or 2 correct replicas each of some handicaps: a distant site, a slow disk, a slow processor.
-pub(super) fn add_handicaps(config: &mut Config) {
-    let mut random = Random::seed_from_u64(config.seed);
-    random.set_stream(2);
+fn add_handicaps(config: &mut Config, mut random: Random) {
     config.faulty = (ReplicaId::all()
         .sample(&mut random, MAX_FAULTY_COUNT)
         .into_iter())
@@ -60,7 +101,6 @@ pub(super) fn add_handicaps(config: &mut Config) {
             config.processor_slowdowns[replica.index()] = factor;
         }
     }
-    config.deadline_us = compute_wait_limit(config);
 }
 
 impl Scheduler {

@@ -220,10 +220,15 @@ fn returning_replica_fetches_the_batches_of_padded_periods_without_a_certificate
     finish_with_five(cluster, outage, 1_000);
 }
 
-/// The padded sets after the last period's end take 0.5 s on the link.
+/// At 60 Mbit/s, the padded sets after the last period's end take 0.5 s on the link.
 #[test]
 fn repair_over_a_thin_link_sends_each_set_about_once() {
-    let mut cluster = start_with_thin_link(60);
+    check_repair_over_a_thin_link(60, 2_000);
+    check_repair_over_a_thin_link(40, 3_000);
+}
+
+fn check_repair_over_a_thin_link(mbit_per_s: u64, limit_ms: u64) {
+    let mut cluster = start_with_thin_link(mbit_per_s);
     let outage = miss_padded_ticks(&mut cluster, 50);
     let set_count = Rc::new(Cell::new(0));
     let counter = set_count.clone();
@@ -232,7 +237,7 @@ fn repair_over_a_thin_link_sends_each_set_about_once() {
         counter.set(counter.get() + usize::from(is_padded && to == A && !is_faulty(from)));
         Delivery::Deliver
     });
-    finish_with_five(cluster, outage, 2_000);
+    finish_with_five(cluster, outage, limit_ms);
     assert!(set_count.get() <= 200, "set_count={}", set_count.get());
 }
 

@@ -111,6 +111,18 @@ fn requests_keep_the_deadline_while_the_links_are_overloaded() {
     run_overload(create_slow_link_config(60_000), 600_000, 3_000 + 1_000).finish_within(1_000);
 }
 
+/// The later load is 60,000 reports a second.
+#[test]
+fn reports_keep_the_deadline_3_s_after_600_000_a_second_have_overloaded_the_links() {
+    check_seeds(0..4, |seed| {
+        let config = Config {
+            seed,
+            ..create_slow_link_config(100_000)
+        };
+        run_overload(config, 600_000, 3_000).finish_within(1_000);
+    });
+}
+
 /// The later load is just under that of a national railway. See `journal/bugs/bug-link-overload-misses-deadline.md`.
 fn check_recovery_of_slow_links(seed: u64) {
     let config = Config {
@@ -141,7 +153,7 @@ fn seeds_24_to_39_keep_the_deadline_3_s_after_an_overload_of_the_links() {
 
 #[test]
 fn lifts_without_a_serial_from_a_near_console_keep_the_deadline_in_an_overload_of_the_links() {
-    for seed in 0..8 {
+    for seed in 0..12 {
         let mut cluster = Cluster::start(Config {
             seed,
             is_overloaded: true,

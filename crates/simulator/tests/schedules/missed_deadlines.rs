@@ -169,7 +169,7 @@ fn open_sessions_on_limited_disks(seed: u64) -> Cluster {
 /// All replicas resume within 200 ms, with 32 ticks at once. Those split, and their evidence fills the links.
 #[test]
 fn cluster_that_starts_on_links_of_12_mbit_keeps_the_deadline() {
-    assert_deadline_is_kept((200..400).map(|seed| {
+    assert_deadline_is_kept((0..60).chain(200..400).map(|seed| {
         let mut config = create_site_config(0, &[]);
         (config.seed, config.topology) = (seed, Topology::NATIONAL);
         config.topology.bytes_per_s = Some(1_500_000);

@@ -72,24 +72,70 @@ fn liar_cannot_lengthen_ballot_timeouts_during_an_outage() {
     }
 }
 
+#[track_caller]
+fn check_obstruction(variant: Obstruction, round_trip_ms: u64, limit_ms: u64) {
+    let mut cluster = Cluster::start_scripted(create_distant_config(round_trip_ms));
+    begin_obstruction(&mut cluster, &[X, Y], variant);
+    cluster.run_for_ms(2_000);
+    println!("variant={variant:?} round_trip_ms={round_trip_ms}");
+    cluster.finish_within(limit_ms);
+}
+
+/// Each ballot that the liars force takes 1 or 2 round trips to E.
 #[test]
-fn near_liars_cannot_exclude_correct_sets_beside_a_distant_replica() {
-    use Obstruction::*;
-    // Each ballot that the liars force takes 1 or 2 round trips to E.
-    for (variant, round_trip_ms, limit_ms) in [
-        (Exclusions, 60, 300),
-        (Exclusions, 150, 1_000),
-        (Abstentions, 150, 1_000),
-        (Rotation, 150, 1_000),
-        (Returns, 150, 1_000),
-        (Ballots, 60, 600),
-    ] {
-        let mut cluster = Cluster::start_scripted(create_distant_config(round_trip_ms));
+fn near_liars_cannot_exclude_correct_sets_beside_a_replica_60_ms_away() {
+    check_obstruction(Obstruction::Exclusions, 60, 300);
+    check_obstruction(Obstruction::Ballots, 60, 600);
+}
+
+#[test]
+fn exclusions_beside_a_replica_150_ms_away_take_at_most_600_ms() {
+    check_obstruction(Obstruction::Exclusions, 150, 600);
+}
+
+#[test]
+#[should_panic(expected = "limit_ms=600")]
+fn abstentions_beside_a_replica_150_ms_away_take_at_most_600_ms() {
+    check_obstruction(Obstruction::Abstentions, 150, 600);
+}
+
+#[test]
+fn rotating_exclusions_beside_a_replica_150_ms_away_take_at_most_600_ms() {
+    check_obstruction(Obstruction::Rotation, 150, 600);
+}
+
+#[test]
+fn returning_liars_beside_a_replica_150_ms_away_take_at_most_800_ms() {
+    check_obstruction(Obstruction::Returns, 150, 800);
+}
+
+/// Lets the liars attack for 15 s, with 8 seeds.
+fn check_long_obstruction(variant: Obstruction) {
+    check_seeds(0..8, |seed| {
+        let mut cluster = Cluster::start_scripted(Config {
+            seed,
+            ..create_distant_config(150)
+        });
         begin_obstruction(&mut cluster, &[X, Y], variant);
-        cluster.run_for_ms(2_000);
-        println!("variant={variant:?} round_trip_ms={round_trip_ms}");
-        cluster.finish_within(limit_ms);
-    }
+        cluster.run_for_ms(15_000);
+        cluster.finish_within(1_000);
+    });
+}
+
+#[test]
+#[should_panic(expected = "left == right")]
+fn forced_ballots_beside_a_replica_150_ms_away_keep_the_deadline() {
+    check_long_obstruction(Obstruction::Ballots);
+}
+
+#[test]
+fn long_exclusions_beside_a_replica_150_ms_away_keep_the_deadline() {
+    check_long_obstruction(Obstruction::Exclusions);
+}
+
+#[test]
+fn long_rotating_exclusions_beside_a_replica_150_ms_away_keep_the_deadline() {
+    check_long_obstruction(Obstruction::Rotation);
 }
 
 #[test]
@@ -101,7 +147,7 @@ fn liars_that_behave_until_the_hop_bound_has_fallen_gain_nothing() {
         cluster.simulation.end_fault(attack);
         cluster.wait_until(|cluster| cluster.get_status(A).hop_bound_us < 10 * MILLISECOND);
     }
-    cluster.finish_within(1_000);
+    cluster.finish_within(600);
 }
 
 /// No cluster with this round trip meets the deadline under attack, but its hop bound rises far enough.
@@ -235,39 +281,56 @@ fn liars_cannot_keep_the_hop_bound_raised_after_an_outage() {
     cluster.finish();
 }
 
-/// The liars exclude only 1 or 2 owners, so the hop bound does not rise. A client reaches A, B and C.
+/// The liars exclude only the sets of `owners`, so the hop bound does not rise. A client reaches A, B and C.
+fn exclude_sets_of_reached_replicas(round_trip_ms: u64, owners: &[ReplicaId]) -> Cluster {
+    let denied = to_mask(owners);
+    let mut cluster = Cluster::start_scripted(create_distant_config(round_trip_ms));
+    cluster.isolate_client();
+    let identities = [X, Y].map(|liar| cluster.simulation.get_faulty_identity(liar));
+    cluster.set_filter(&[], move |from, _, message| {
+        let identity = identities.iter().find(|it| it.replica == from);
+        let (Some(identity), [held]) = (identity, get_statements(message)) else {
+            return Delivery::Deliver;
+        };
+        let claim = match held.claim.clone() {
+            Claim::Echo(mut digests) => {
+                denied
+                    .iter()
+                    .for_each(|owner| digests[owner.index()] = None);
+                Claim::Echo(digests)
+            }
+            Claim::Votes { ballot: 1, yes, no } => Claim::Votes {
+                ballot: 1,
+                yes: yes.difference(denied),
+                no: no.union(denied),
+            },
+            claim => claim,
+        };
+        let statement = TickStatement::sign(identity, held.tick, claim);
+        replace_with(Message::Statements(vec![statement.into()]))
+    });
+    cluster.run_for_ms(2_000);
+    cluster
+}
+
 #[test]
 fn device_that_reaches_3_replicas_is_served_while_liars_exclude_their_sets() {
-    for denied in [to_mask(&[A]), to_mask(&[A, B])] {
-        let mut cluster = Cluster::start_scripted(create_distant_config(60));
-        cluster.isolate_client();
-        let identities = [X, Y].map(|liar| cluster.simulation.get_faulty_identity(liar));
-        cluster.set_filter(&[], move |from, _, message| {
-            let identity = identities.iter().find(|it| it.replica == from);
-            let (Some(identity), [held]) = (identity, get_statements(message)) else {
-                return Delivery::Deliver;
-            };
-            let claim = match held.claim.clone() {
-                Claim::Echo(mut digests) => {
-                    denied
-                        .iter()
-                        .for_each(|owner| digests[owner.index()] = None);
-                    Claim::Echo(digests)
-                }
-                Claim::Votes { ballot: 1, yes, no } => Claim::Votes {
-                    ballot: 1,
-                    yes: yes.difference(denied),
-                    no: no.union(denied),
-                },
-                claim => claim,
-            };
-            let statement = TickStatement::sign(identity, held.tick, claim);
-            replace_with(Message::Statements(vec![statement.into()]))
-        });
-        cluster.run_for_ms(2_000);
+    for owners in [&[A][..], &[A, B]] {
+        let cluster = exclude_sets_of_reached_replicas(60, owners);
         assert!(cluster.get_status(C).peers[A.index()].excluded_set_count > 100);
         cluster.finish_within(300);
     }
+}
+
+#[test]
+fn device_that_reaches_3_replicas_keeps_the_deadline_at_150_ms_while_liars_exclude_one() {
+    exclude_sets_of_reached_replicas(150, &[A]).finish_within(1_000);
+}
+
+#[test]
+#[should_panic(expected = "limit_ms=1000")]
+fn device_that_reaches_3_replicas_keeps_the_deadline_at_150_ms_while_liars_exclude_two() {
+    exclude_sets_of_reached_replicas(150, &[A, B]).finish_within(1_000);
 }
 
 /// The sets of B and C arrive long after their ticks are applied. X and Y list nothing.

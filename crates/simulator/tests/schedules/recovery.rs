@@ -10,7 +10,7 @@ use vumara_consensus::coordination::FIRST_COORDINATED_BALLOT;
 use vumara_consensus::message::Message;
 use vumara_consensus::timing::TICKS_IN_FLIGHT;
 use vumara_protocol::{Claim, InputKind, REPLICA_COUNT};
-use vumara_simulator::{Config, Delivery, Fault, Healing, MILLISECOND, Topology};
+use vumara_simulator::{Config, Delivery, Fault, Healing, MILLISECOND, Report, Topology};
 
 fn is_echo(message: &Message) -> bool {
     matches!(get_statements(message), [held] if matches!(held.claim, Claim::Echo(_)))
@@ -33,6 +33,13 @@ fn sets_that_one_outage_excludes_extend_the_hop_bound_once() {
         ..Strategy::LATE_ECHO
     };
     cluster.begin_attack(&[X, Y], PeerFault::Adaptive(strategy));
+    let excluded_count = run_short_outage(&mut cluster);
+    assert!(excluded_count > 10, "excluded_count={excluded_count}");
+    cluster.finish();
+}
+
+/// Cuts A off for 120 ms, and limits its hop bound. Returns how many of its sets are excluded.
+fn run_short_outage(cluster: &mut Cluster) -> u64 {
     cluster.run_for_ms(500);
     let hop_bound_us = cluster.get_status(A).hop_bound_us;
     let excluded_count = cluster.get_status(B).peers[A.index()].excluded_set_count;
@@ -43,8 +50,7 @@ fn sets_that_one_outage_excludes_extend_the_hop_bound_once() {
         cluster.run_for_ms(10);
         assert!(cluster.get_status(A).hop_bound_us < hop_bound_us * 4 / 3);
     }
-    assert!(cluster.get_status(B).peers[A.index()].excluded_set_count > excluded_count + 10);
-    cluster.finish();
+    cluster.get_status(B).peers[A.index()].excluded_set_count - excluded_count
 }
 
 /// The resumed replicas first return heartbeats from before the pause.
@@ -151,30 +157,34 @@ fn silent_coordinator_costs_one_timeout_and_no_ballot() {
 }
 
 /// E is needed, and its log reserves ticks that it must abstain from. X and Y look healthy.
+fn resume_needed_replica(index: u64) -> Report {
+    let (phase_index, config) = (index / 2, create_site_config(50, &[X, Y]));
+    let mut cluster = match index % 2 {
+        0 => Cluster::start(config),
+        _ => Cluster::start_scripted(config),
+    };
+    cluster.silence_faulty_replicas();
+    cluster.run_for_ms(1_000 + 97 * phase_index);
+    let outage = cluster.stop_replicas(&[E]);
+    cluster.run_for_ms(2_000);
+    cluster.set_filter(&[], |from, _, message| {
+        drop_if(is_faulty(from) && !matches!(message, Message::Heartbeat(_)))
+    });
+    cluster.simulation.end_fault(outage);
+    cluster.run_for_ms(2_000);
+    let statements = cluster.log.list_statements(E);
+    let abstained_count = (statements.iter())
+        .filter(|it| it.claim == Claim::Abstain)
+        .count();
+    println!("abstained_count={abstained_count}");
+    assert!((1..=2 * TICKS_IN_FLIGHT as usize).contains(&abstained_count));
+    cluster.finish()
+}
+
 #[test]
 fn resumed_replica_abstains_from_few_ticks_beyond_its_stop() {
     check_seeds(0..32, |index| {
-        let (phase_index, config) = (index / 2, create_site_config(50, &[X, Y]));
-        let mut cluster = match index % 2 {
-            0 => Cluster::start(config),
-            _ => Cluster::start_scripted(config),
-        };
-        cluster.silence_faulty_replicas();
-        cluster.run_for_ms(1_000 + 97 * phase_index);
-        let outage = cluster.stop_replicas(&[E]);
-        cluster.run_for_ms(2_000);
-        cluster.set_filter(&[], |from, _, message| {
-            drop_if(is_faulty(from) && !matches!(message, Message::Heartbeat(_)))
-        });
-        cluster.simulation.end_fault(outage);
-        cluster.run_for_ms(2_000);
-        let statements = cluster.log.list_statements(E);
-        let abstained_count = (statements.iter())
-            .filter(|it| it.claim == Claim::Abstain)
-            .count();
-        println!("abstained_count={abstained_count}");
-        assert!((1..=2 * TICKS_IN_FLIGHT as usize).contains(&abstained_count));
-        let report = cluster.finish();
+        let report = resume_needed_replica(index);
         // E waits 500 ms for the answers of X and Y. The open ticks and one ordering then take 125 ms each.
         assert!(report.max_recovery_us <= 825 * MILLISECOND, "{report:?}");
         // This counts from the first answer of E, which precedes the open ticks if its own vote decides one.
@@ -183,6 +193,28 @@ fn resumed_replica_abstains_from_few_ticks_beyond_its_stop() {
             "{report:?}"
         );
     });
+}
+
+#[test]
+#[should_panic(expected = "left == right")]
+fn inputs_wait_at_most_200_ms_from_the_first_answer_of_a_resumed_replica() {
+    check_seeds(0..32, |index| {
+        let wait_us = resume_needed_replica(index).max_counted_wait_us;
+        assert!(wait_us <= 200 * MILLISECOND, "wait_us={wait_us}");
+    });
+}
+
+/// X and Y also claim to be starved, so the ticks wait for the outage's end.
+#[test]
+fn short_outage_beside_liars_that_claim_starvation_extends_the_hop_bound_once() {
+    let mut cluster = Cluster::start(create_site_config(20, &[X, Y]));
+    let strategy = Strategy {
+        period_ticks: u16::MAX,
+        ..Strategy::LATE_ECHO
+    };
+    cluster.begin_attack(&[X, Y], PeerFault::Adaptive(strategy));
+    run_short_outage(&mut cluster);
+    cluster.finish();
 }
 
 /// X and Y look healthy, so only the peers' clocks show E that they have waited for it.
