@@ -75,6 +75,33 @@ fn overlapping_pause_and_crash_leave_no_quorum() {
     assert!(get_number(&report["outages"][0]["heal_s"]) >= 2.0);
 }
 
+/// The others decide each tick before that replica's set arrives, so it never becomes ready.
+#[test]
+fn run_starts_beside_a_distant_replica() {
+    let network = "[network]\nsites = [[0, 1, 2, 3, 4, 6], [5]]\n\
+                   site_links = [{ sites = [0, 1], round_trip_ms = 600 }]\n";
+    assert_service(&run_scenario(1.0, &[network.to_owned()]));
+}
+
+/// Every quorum needs one of the throttled replicas.
+#[test]
+fn throttled_replicas_delay_answers_but_cause_no_outage() {
+    let report = run_scenario(
+        3.0,
+        &[
+            format_fault(
+                "throttle",
+                "2, 3, 4",
+                "at_s = 0.5; cycle_ms = 600; duration_s = 2",
+            ),
+            format_fault("pause", "4", ONE_SECOND_TIMING),
+        ],
+    );
+    assert_service(&report);
+    assert_no_outage(&report);
+    assert!(get_number(&report["reports"]["max_ms"]) > 200.0);
+}
+
 #[test]
 fn nothing_is_answered_in_a_four_three_partition() {
     let report = run_scenario(

@@ -72,9 +72,9 @@ impl Route for Link {
                 departure_time = departure_time.max(*idle_time);
             }
         }
-        let is_lost = !network.is_same_site(source, destination)
-            && rand::random_bool(network.site_loss_percent / 100.0);
-        let delay = Duration::from_secs_f64(network.get_round_trip_ms(source, destination) / 2e3);
+        let impairment = network.find_impairment(source, destination);
+        let is_lost = rand::random_bool(impairment.loss_percent / 100.0);
+        let delay = Duration::from_secs_f64(impairment.round_trip_ms / 2e3);
         (!is_lost).then_some(departure_time + delay)
     }
 }

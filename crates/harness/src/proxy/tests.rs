@@ -129,6 +129,25 @@ fn only_links_between_sites_lose_datagrams() {
 }
 
 #[test]
+fn each_pair_of_sites_has_its_own_delay_and_loss() {
+    let text = "sites = [[6], [0, 1], [2, 3], [4, 5]]\nsite_round_trip_ms = 20\nsite_links = [\
+        { sites = [0, 1], round_trip_ms = 150 }, { sites = [1, 3], loss_percent = 50 }]";
+    let proxy = Proxy::new(toml::from_str(text).unwrap());
+    let now = Instant::now();
+    for (acceptor_index, expected_ms, is_lossy) in
+        [(1, 0, false), (2, 10, false), (4, 10, true), (6, 75, false)]
+    {
+        for is_reply in [false, true] {
+            let mut link = create_link(&proxy, acceptor_index);
+            let times =
+                Vec::from_iter((0..100).filter_map(|_| link.schedule_datagram(now, is_reply, 100)));
+            assert_eq!((times[0] - now).as_millis(), expected_ms);
+            assert_eq!(times.len() < 100, is_lossy);
+        }
+    }
+}
+
+#[test]
 fn one_way_partition_drops_one_direction_until_it_heals() {
     let Fixture {
         proxy,

@@ -62,14 +62,20 @@ impl<'a> AreaRun<'a> {
         }
     }
 
-    /// Returns whether every replica answers and has executed `height`, during start-up.
+    /// Returns whether every replica votes, answers and has executed `height`, during start-up.
+    /// `is_ready` also needs the replica's sets included, which those of a distant one may never be.
     pub fn has_executed(&mut self, height: u64) -> Result<bool> {
         self.observe_replicas();
         if let Some((replica, description)) = self.observations.unscheduled_exits.first() {
             bail!("replica={replica} exited during start-up with {description}");
         }
-        let mut statuses = ReplicaId::all().map(|replica| self.get_ready_status(replica));
-        Ok(statuses.all(|status| status.is_some_and(|it| it.node.executed_height >= height)))
+        let has_executed = |status: ReplicaStatus| {
+            status.node.phase == Phase::Voting
+                && status.is_replying
+                && status.node.executed_height >= height
+        };
+        Ok(ReplicaId::all()
+            .all(|replica| self.get_current_status(replica).is_some_and(has_executed)))
     }
 
     /// Copies a data directory for `rollback_disk`, pausing its replica for a consistent copy.
@@ -87,9 +93,7 @@ impl<'a> AreaRun<'a> {
     /// Returns whether every fault that starts by `event_s` has met its `after_voting`.
     pub fn may_start_faults(&self, event_s: f64) -> bool {
         self.injector.iter_required_voters(event_s).all(|replica| {
-            let process = &self.cluster.processes[replica.index()];
-            let status = self.poller.get_status(replica, process.resume_us);
-            process.is_running() && status.is_some_and(|it| it.node.phase == Phase::Voting)
+            (self.get_current_status(replica)).is_some_and(|it| it.node.phase == Phase::Voting)
         })
     }
 
@@ -169,11 +173,11 @@ impl<'a> AreaRun<'a> {
         }
     }
 
-    /// Returns the status of the replica's current process, if that votes and answers.
-    fn get_ready_status(&self, replica: ReplicaId) -> Option<ReplicaStatus> {
+    /// Returns the status of the replica's current process, if that is running.
+    fn get_current_status(&self, replica: ReplicaId) -> Option<ReplicaStatus> {
         let process = &self.cluster.processes[replica.index()];
         let status = self.poller.get_status(replica, process.resume_us)?;
-        (process.is_running() && status.is_ready).then_some(status)
+        process.is_running().then_some(status)
     }
 
     pub fn sample_usages(&mut self) -> Vec<Usage> {
@@ -204,7 +208,10 @@ impl<'a> AreaRun<'a> {
         self.observe_replicas();
         self.sample_usages();
         let ready_count = ReplicaId::all()
-            .filter(|&replica| self.get_ready_status(replica).is_some())
+            .filter(|&replica| {
+                self.get_current_status(replica)
+                    .is_some_and(|it| it.is_ready)
+            })
             .count();
         self.observations.is_serving_at_end = ready_count >= MATCH_QUORUM;
         let outages = &mut self.observations.outages;

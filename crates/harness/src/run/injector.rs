@@ -224,6 +224,13 @@ impl<'a> Injector<'a> {
             if is_paused && cluster.get_process(replica).exists() {
                 self.count_effect(started, FaultKind::Pause, replica);
             }
+            // Of overlapping throttles, the one that started last applies.
+            let cycle = (self.active.iter().rev())
+                .filter(|active| active.occurrence.replicas.contains(replica))
+                .find_map(|active| active.fault.get_duty_cycle());
+            if cluster.get_process(replica).set_throttle(cycle)? {
+                self.count_effect(started, FaultKind::Throttle, replica);
+            }
         }
         Ok(())
     }

@@ -15,6 +15,7 @@ mod process;
 mod relay;
 mod results;
 mod status;
+mod throttle;
 mod twins;
 mod work_directory;
 

@@ -10,7 +10,9 @@ use vumara_launcher::{ChildProcess, Signal, build_replica_command};
 use vumara_protocol::ReplicaMask;
 
 use super::cluster::Release;
+use super::throttle::Throttle;
 use crate::replica::{Control, ControlChannel, PowerLossCounts, ReplicaPlan};
+use crate::scenario::DutyCycle;
 
 /// What a replica's process runs.
 pub enum Program {
@@ -53,6 +55,7 @@ struct Running {
     child: ChildProcess,
     control: Option<ControlChannel>,
     is_paused: bool,
+    throttle: Option<Throttle>,
     usage: Usage,
     rss_bytes: u64,
 }
@@ -139,6 +142,7 @@ impl ReplicaProcess {
             child,
             control,
             is_paused: false,
+            throttle: None,
             usage: Usage::default(),
             rss_bytes: 0,
         });
@@ -179,6 +183,7 @@ impl ReplicaProcess {
             && running.is_paused != is_paused
         {
             running.is_paused = is_paused;
+            running.throttle = None;
             self.resume_us = read_monotonic_us();
             let signal = if is_paused {
                 Signal::STOP
@@ -187,6 +192,22 @@ impl ReplicaProcess {
             };
             running.child.send_signal(signal);
         }
+    }
+
+    /// Throttles the current process until it is paused. Returns whether it is throttled.
+    pub fn set_throttle(&mut self, cycle: Option<DutyCycle>) -> Result<bool> {
+        let Some(running) = self.running.as_mut().filter(|it| !it.is_paused) else {
+            return Ok(false);
+        };
+        if running.throttle.as_ref().map(|it| it.cycle) != cycle {
+            // The old one's last signal must precede the new one's first.
+            running.throttle = None;
+            if let Some(cycle) = cycle.filter(|_| running.child.poll_exit().is_none()) {
+                let throttle = Throttle::start(running.child.get_id(), cycle);
+                running.throttle = Some(throttle.context("cannot throttle a replica")?);
+            }
+        }
+        Ok(running.throttle.is_some())
     }
 
     /// Starts a power loss. [`Self::is_losing_power`] tells when it is complete.

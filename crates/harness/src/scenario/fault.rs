@@ -1,6 +1,7 @@
 //! One `[[faults]]` entry.
 
 use std::fmt;
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,8 @@ use super::{MAX_DURATION_S, check_distinct, check_option, check_range};
 /// What a fault does. `vumara_adversary` describes the Byzantine kinds.
 ///
 /// - `crash`, `pause`: SIGKILL and a restart, or SIGSTOP and SIGCONT
+/// - `throttle`: Those two signals let the process run for only `running_percent` (50) of every
+///   `cycle_ms` (20), as on an oversubscribed host. It still counts as correct and running.
 /// - `power_loss`: A crash that undoes unsynced writes. A file's last write may be torn, and a
 ///   prefix of the name changes may survive. `skip_syncs = true` disables syncs, so the test must
 ///   fail.
@@ -38,6 +41,7 @@ use super::{MAX_DURATION_S, check_distinct, check_option, check_range};
 pub enum FaultKind {
     Crash,
     Pause,
+    Throttle,
     PowerLoss,
     WipeDisk,
     RollbackDisk,
@@ -188,6 +192,10 @@ pub struct Fault {
     /// Limits the operations of a `slow_disk`, which all of a replica's syncs share.
     pub operations_per_s: Option<u32>,
     delay_ms: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    running_percent: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cycle_ms: Option<f64>,
     device_count: Option<u32>,
     /// What a `clock_offset` adds to the wall clock.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -208,6 +216,13 @@ pub struct Fault {
     pub variant: Option<String>,
 }
 
+/// How long a throttled process is stopped, and how long it then runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DutyCycle {
+    pub stopped: Duration,
+    pub running: Duration,
+}
+
 /// The harness of an earlier release refuses the field.
 fn is_first_area(area: &u32) -> bool {
     *area == 0
@@ -215,12 +230,26 @@ fn is_first_area(area: &u32) -> bool {
 
 impl Fault {
     const DEFAULT_DELAY_MS: f64 = 20.0;
+    const DEFAULT_CYCLE_MS: f64 = 20.0;
+    const DEFAULT_RUNNING_PERCENT: f64 = 50.0;
     const DEFAULT_DEVICE_COUNT: u32 = 100;
 
     /// Returns `sync_ms` of `slow_disk`, or `delay_ms` of `slow_execution`.
-    pub fn get_delay(&self) -> std::time::Duration {
+    pub fn get_delay(&self) -> Duration {
         let delay_ms = self.sync_ms.or(self.delay_ms);
-        std::time::Duration::from_secs_f64(delay_ms.unwrap_or(Self::DEFAULT_DELAY_MS) / 1e3)
+        Duration::from_secs_f64(delay_ms.unwrap_or(Self::DEFAULT_DELAY_MS) / 1e3)
+    }
+
+    /// Returns the cycle of a `throttle`.
+    pub fn get_duty_cycle(&self) -> Option<DutyCycle> {
+        let cycle = Duration::from_secs_f64(self.cycle_ms.unwrap_or(Self::DEFAULT_CYCLE_MS) / 1e3);
+        let running = cycle.mul_f64(
+            self.running_percent
+                .unwrap_or(Self::DEFAULT_RUNNING_PERCENT)
+                / 100.0,
+        );
+        let stopped = cycle - running;
+        (self.kind == FaultKind::Throttle).then_some(DutyCycle { stopped, running })
     }
 
     /// Returns the number of extra devices that the fault runs.
@@ -246,6 +275,12 @@ impl Fault {
                 self.delay_ms.is_some(),
                 FaultKind::SlowExecution,
             ),
+            (
+                "running_percent",
+                self.running_percent.is_some(),
+                FaultKind::Throttle,
+            ),
+            ("cycle_ms", self.cycle_ms.is_some(), FaultKind::Throttle),
             ("bytes_per_s", self.bytes_per_s.is_some(), FaultKind::Flood),
             (
                 "device_count",
@@ -280,6 +315,8 @@ impl Fault {
         check_option("sync_ms", self.sync_ms, 0.0..=60_000.0)?;
         check_option("operations_per_s", self.operations_per_s, 1..=1_000_000)?;
         check_option("delay_ms", self.delay_ms, 0.0..=60_000.0)?;
+        check_option("running_percent", self.running_percent, 1.0..=99.0)?;
+        check_option("cycle_ms", self.cycle_ms, 1.0..=60_000.0)?;
         check_option("bytes_per_s", self.bytes_per_s, 1 << 10..=1 << 30)?;
         check_option("device_count", self.device_count, 1..=1_000_000)
     }

@@ -2,6 +2,7 @@
 
 mod behaviour;
 mod fault;
+mod network;
 mod schedule;
 #[cfg(test)]
 mod tests;
@@ -26,7 +27,8 @@ use vumara_railway::suggest_train_count;
 use vumara_server::DeviceSettings;
 
 pub use behaviour::Behaviour;
-pub use fault::{EndCondition, Fault, FaultKind};
+pub use fault::{DutyCycle, EndCondition, Fault, FaultKind};
+pub use network::Network;
 pub use schedule::{Occurrence, expand_area_faults, find_affected_replicas, find_excess_byzantine};
 
 const MAX_DURATION_S: f64 = 86_400.0;
@@ -137,38 +139,6 @@ impl Default for Connections {
             uses_notifications: true,
             partial_reach_count: 0,
             partial_reach_replicas: Vec::new(),
-        }
-    }
-}
-
-#[derive(Clone, Debug, Default, Deserialize)]
-#[serde(deny_unknown_fields, default)]
-pub struct Network {
-    pub sites: Vec<Vec<ReplicaId>>,
-    pub site_round_trip_ms: f64,
-    pub site_loss_percent: f64,
-    pub device_round_trip_ms: f64,
-    pub replica_mbit_s: Option<f64>,
-}
-
-impl Network {
-    /// Without `sites`, each replica is its own site.
-    pub fn is_same_site(&self, first: ReplicaId, second: ReplicaId) -> bool {
-        (self.sites.iter()).any(|site| site.contains(&first) && site.contains(&second))
-    }
-
-    /// Returns whether two replicas have any delay, loss or rate limit between them.
-    pub fn is_impaired(&self, first: ReplicaId, second: ReplicaId) -> bool {
-        let has_site_limits = self.site_round_trip_ms > 0.0 || self.site_loss_percent > 0.0;
-        self.replica_mbit_s.is_some() || (has_site_limits && !self.is_same_site(first, second))
-    }
-
-    /// Returns the added round trip between two replicas.
-    pub fn get_round_trip_ms(&self, first: ReplicaId, second: ReplicaId) -> f64 {
-        if self.is_same_site(first, second) {
-            0.0
-        } else {
-            self.site_round_trip_ms
         }
     }
 }
@@ -296,7 +266,7 @@ impl Scenario {
         check_range("startup_timeout_s", self.startup_timeout_s, 1.0..=3_600.0)?;
         self.validate_railway()?;
         self.validate_connections()?;
-        self.validate_network()?;
+        self.network.validate()?;
         self.validate_areas()?;
 
         self.parameters.validate().context("parameters")?;
@@ -442,28 +412,6 @@ impl Scenario {
             "{name} has {replica_count} entries, and partial_reach_count={partial_reach_count} \
              needs at least {MATCH_QUORUM}"
         );
-        Ok(())
-    }
-
-    fn validate_network(&self) -> Result<()> {
-        let network = &self.network;
-        for (name, delay_ms) in [
-            ("network.site_round_trip_ms", network.site_round_trip_ms),
-            ("network.device_round_trip_ms", network.device_round_trip_ms),
-        ] {
-            check_range(name, delay_ms, 0.0..=1_000.0)?;
-        }
-        check_range(
-            "network.site_loss_percent",
-            network.site_loss_percent,
-            0.0..=50.0,
-        )?;
-        let rate = network.replica_mbit_s;
-        check_option("network.replica_mbit_s", rate, 0.1..=1_000_000.0)?;
-        let listed = check_distinct("network.sites", &network.sites.concat())?;
-        if let Some(replica) = ReplicaId::all().find(|&replica| !listed.contains(replica)) {
-            ensure!(listed.is_empty(), "network.sites omits replica={replica}");
-        }
         Ok(())
     }
 }

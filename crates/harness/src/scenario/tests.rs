@@ -109,6 +109,18 @@ fn errors_name_the_file_the_field_and_the_value() {
             "omits replica=6",
         ),
         (
+            "[network]\nsite_links = [{ sites = [0, 7] }]".to_owned(),
+            "site_links[0].sites=[0, 7]",
+        ),
+        (
+            "[network]\nsite_links = [{ sites = [0, 1] }, { sites = [1, 0] }]".to_owned(),
+            "site_links[1].sites=[1, 0] repeats",
+        ),
+        (
+            "[[faults]]\nkind = \"throttle\"\nreplicas = [6]\nrunning_percent = 0".to_owned(),
+            "running_percent=0",
+        ),
+        (
             "[replicas.consensus]\nmin_hop_bound_us = 1".to_owned(),
             "consensus.min_hop_bound_us=1",
         ),

@@ -159,8 +159,10 @@ fn check_scenario(scenario: &Scenario) -> Result<()> {
     }
     let network = &scenario.network;
     ensure!(
-        network.site_round_trip_ms == 0.0 && network.replica_mbit_s.is_none(),
-        "network.site_round_trip_ms and network.replica_mbit_s are not available on separate machines"
+        network.site_round_trip_ms == 0.0
+            && network.site_links.is_empty()
+            && network.replica_mbit_s.is_none(),
+        "network.site_round_trip_ms, network.site_links and network.replica_mbit_s are not available on separate machines"
     );
     Ok(())
 }
