@@ -1,5 +1,7 @@
 # What a train may assume
 
+Since 0.6.0 [no block is permitted on an outdated state](bugs/bug-stop-misses-rear-in-silent-area.md), and no blocks are stored. The rest is the decision for 0.5.0.
+
 **Problem.** Eleven scripts of model testers got a wrong permission from a correct cluster. In each, a client filled a gap in its knowledge with the convenient guess: an unknown block under the rear was skipped,
 a reversed segment kept its limit, and the last occupied block that was held counted as the front's.
 

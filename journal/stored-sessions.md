@@ -1,5 +1,7 @@
 # Which journey a train's files belong to
 
+Since 0.6.0 [no blocks are stored](bugs/bug-stop-misses-rear-in-silent-area.md), so only the parts about deregistrations still apply.
+
 **Problem.** A network train stores its blocks and its pending deregistration, and a later process [could not tell](bugs/bug-stored-state-reaches-later-journey.md) whether they were of the present journey.
 No reply names a journey, and areas exchange no messages.
 

@@ -4,7 +4,6 @@ The model draws moves, reversals and registrations, replies that are refused, su
 lost, dead areas, and restarts with and without stored files.
 """
 
-import copy
 import random
 from dataclasses import dataclass, field, replace
 
@@ -39,9 +38,7 @@ class Block:
     state: HeldBlock
     is_enterable: bool = False
     valid_until_ms: int = 0
-    """Until when the front may be in it."""
-    is_unproven: bool = False
-    """It is older than a registration, or unconfirmed while no earlier permission lasts."""
+    """Until when any part of the train may be in it."""
 
 
 @dataclass
@@ -72,8 +69,8 @@ class PermissionModel:
         size = 2 * len(LENGTHS_M) // area_count
         spans = [range(size * index, size * (index + 1)) for index in range(area_count)]
         self.areas = [Area(span, [it for it in (2, 4, 6) if it in span]) for span in spans]
-        self.stored_blocks, self.stopping_areas = {}, set()
-        # How often the train was permitted, and how often with its rear in a lapsed area.
+        self.stopping_areas = set()
+        # How often the train was permitted, and how often only its rear's area had lapsed.
         self.permitted_count = self.lapsed_rear_count = 0
         self.start_process("start", area_count)
 
@@ -108,15 +105,12 @@ class PermissionModel:
         self.areas = [
             Area(it.segments, it.held_segments, it.is_dead, it.session) for it in self.areas
         ]
-        self.blocks = {
-            link: Block(it.state, is_unproven=it.is_unproven)
-            for link, it in self.stored_blocks.items()
-        }
+        self.blocks = {}
         self.make_call(*call)
 
     def restart_process(self):
         if self.random.random() < 0.25:
-            self.stored_blocks, self.stopping_areas = {}, set()
+            self.stopping_areas = set()
             self.start_process("start", len(self.areas))
         else:
             self.start_process("restart")
@@ -142,8 +136,6 @@ class PermissionModel:
         segments = range(rear, -1, -2) if rear % 2 else range(rear, 2 * len(LENGTHS_M), 2)
         self.path, self.requested_ms = list(segments[: self.random.randint(2, 6)]), self.now_ms
         is_registration = self.random.random() < 0.08 and all(it.is_open for it in self.areas)
-        for block in self.blocks.values():
-            block.is_unproven |= is_registration
         self.make_call("send_registration" if is_registration else "send_move", *self.path)
 
     def retain_blocks(self, area, path):
@@ -179,13 +171,6 @@ class PermissionModel:
         decision = encode_value(TrainReply, replace(reply, authority=blocks))
         outcome = Outcome.EXECUTED if sent.request else Outcome.SESSION_OPENED
         self.make_call("certify_input", sent.index, outcome, area.session, self.height, *decision)
-        may_cross = len({self.find_area(it).segments for it in self.path}) != 1
-        self.stored_blocks = {
-            link: copy.copy(block)
-            for link, block in self.blocks.items()
-            if len(self.areas) > 1
-            and (may_cross or self.find_area(2 * link) is not self.find_area(self.path[0]))
-        }
 
     def execute_input(self, area, request):
         draw_number = self.random.random
@@ -240,7 +225,7 @@ class PermissionModel:
                 # A validity of 1 has lapsed, but the train still relies on the block.
                 block = Block(state, is_enterable, max(area.valid_until_ms, 1))
                 if reply.unconfirmed_mask >> index & 1:
-                    block = keep_block(state, previous, was_stopped, sent.requested_ms)
+                    block = keep_block(state, previous, was_stopped)
             else:
                 block = previous and restrict_block(
                     state, previous, reply.unconfirmed_mask >> index
@@ -264,14 +249,8 @@ class PermissionModel:
         expected = []
         for segment in self.path[self.path.index(occupied[0]) :]:
             block = self.blocks.get(segment // 2)
-            is_usable = block and not block.state.is_stopped
-            if segment in occupied[:-1] and len(self.areas) > 1:
-                # The line has no line speeds, so the limits of the other direction apply.
-                is_current = block and self.now_ms < block.valid_until_ms
-                is_usable = is_usable and (is_current or not block.is_unproven)
-            else:
-                is_usable = is_usable and block.state.segment == segment
-                is_usable = is_usable and self.now_ms < block.valid_until_ms
+            is_usable = block and block.state.segment == segment and not block.state.is_stopped
+            is_usable = is_usable and self.now_ms < block.valid_until_ms
             if segment in occupied and not is_usable:
                 return []
             if segment not in occupied and not (is_usable and block.is_enterable):
@@ -296,8 +275,9 @@ class PermissionModel:
         lengths_m = [LENGTHS_M[it.segment // 2] for it in expected[len(occupied) - 1 :]]
         assert distance_m == max(0, sum(lengths_m) - front_offset_m)
         self.permitted_count += bool(blocks)
+        rear_area, front_area = self.find_area(occupied[0]), self.find_area(occupied[-1])
         self.lapsed_rear_count += (
-            bool(blocks) and self.now_ms >= self.find_area(occupied[0]).valid_until_ms
+            0 < rear_area.valid_until_ms <= self.now_ms < front_area.valid_until_ms
         )
 
 
@@ -314,14 +294,14 @@ def describe_block(state, previous):
     if previous is None:
         return Block(state)
     is_hidden = previous.state.is_on_sight and state.detection is Detection.UNKNOWN
-    is_stopped = state.is_stopped or previous.state.is_stopped or previous.is_unproven
+    is_stopped = state.is_stopped or previous.state.is_stopped
     return Block(replace(state, is_stopped=is_stopped, is_on_sight=state.is_on_sight or is_hidden))
 
 
-def keep_block(state, previous, was_stopped, requested_ms):
+def keep_block(state, previous, was_stopped):
     """An unconfirmed block is permitted only as before."""
     if previous is None or not previous.valid_until_ms:
-        return Block(state, valid_until_ms=1, is_unproven=True)
+        return Block(state, valid_until_ms=1)
     if state.detection is Detection.OCCUPIED:
         state = replace(state, is_stopped=False)
     elif previous.state.is_on_sight:
@@ -332,7 +312,7 @@ def keep_block(state, previous, was_stopped, requested_ms):
     )
     was_permitted = previous.state.segment == state.segment and not previous.state.is_stopped
     valid_until_ms = previous.valid_until_ms if was_permitted and not was_stopped else 1
-    return Block(state, is_enterable, valid_until_ms, is_unproven=valid_until_ms <= requested_ms)
+    return Block(state, is_enterable, valid_until_ms)
 
 
 def restrict_block(state, previous, is_unconfirmed):

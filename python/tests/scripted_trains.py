@@ -40,7 +40,7 @@ class PythonTrain:
         return result, rows
 
     def start(self, area_count):
-        self.stored_stops, self.stored_blocks = [False] * area_count, [()] * area_count
+        self.stored_stops = [False] * area_count
         size = len(LENGTHS_M) // area_count
         self.segment_count = 2 * size
         self.topologies = [build_topology(LENGTHS_M[size * i :][:size]) for i in range(area_count)]
@@ -52,9 +52,8 @@ class PythonTrain:
         self.trains = [kind(create_context(self.clock), derive_keys(4)) for _ in self.topologies]
         if kind is AreaTrain:
             self.planner = Planner(dict(enumerate(self.trains)), self.topologies)
-            for area, blocks in enumerate(self.stored_blocks):
-                self.planner.restore_blocks(area, blocks)
-                if self.stored_stops[area]:
+            for area, has_stop in enumerate(self.stored_stops):
+                if has_stop:
                     self.planner.restore_stop(area)
 
     def advance_clock(self, duration_ms):
@@ -64,9 +63,6 @@ class PythonTrain:
         area, sent = self.inputs[index]
         fields = {"outcome": outcome, "session": session, "height": height}
         certify_input(self.trains[area], bytes(decision), sent=sent, **fields)
-        if self.planner and decision:
-            areas = range(len(self.trains))
-            self.stored_blocks = [self.planner.list_blocks_to_store(each) for each in areas]
 
     def convert_segments(self, segments):
         return [divmod(segment, self.segment_count) for segment in segments]

@@ -4,7 +4,6 @@ import dataclasses
 
 import pytest
 from mock_replicas import ManualClock, certify_input, create_context, derive_keys
-from scripted_trains import build_topology
 
 from vumara.area_train import AreaTrain, SessionId
 from vumara.borsh import decode_value, encode_value
@@ -203,7 +202,7 @@ def test_derived_request_has_the_lifetime_of_the_applications_request(script):
     assert script.list_permitted(PATH[2:3]) == []
 
 
-def test_lapsed_area_ends_the_permission_at_a_mark_but_not_behind_the_front(script):
+def test_lapsed_area_ends_the_permission_at_a_mark_and_under_any_part_of_the_train(script):
     script.obtain_path()
     script.clock.now_ms += 20_000
     script.planner.request_path(PATH, [0, 3, 4])
@@ -213,7 +212,8 @@ def test_lapsed_area_ends_the_permission_at_a_mark_but_not_behind_the_front(scri
     script.clock.now_ms += 20_000
     script.planner.request_path(PATH, [0, 3, 4])
     script.accept_request(1)
-    assert script.list_permitted(PATH[1:3]) == PATH[1:]
+    assert script.list_permitted(PATH[2:3]) == PATH[2:]
+    assert script.list_permitted(PATH[1:3]) == []
     assert script.list_permitted(PATH[1:2]) == []
 
 
@@ -479,39 +479,14 @@ def test_block_under_the_rear_permits_nothing_after_a_takeover(script, is_notice
     assert script.list_permitted(PATH[1:3]) == []
 
 
-@pytest.mark.parametrize(
-    ("generation", "sessions", "is_kept"),
-    [(1, [0], True), (8, [0], True), (1, [1], False), (1, [0, 0], False)],
-)
-def test_block_under_the_rear_outlasts_new_keys_only_without_a_takeover(
-    script, generation, sessions, is_kept
-):
+@pytest.mark.parametrize(("silence_ms", "is_permitted"), [(19_000, True), (21_000, False)])
+def test_block_under_the_rear_needs_an_unlapsed_permission(script, silence_ms, is_permitted):
     script.obtain_path()
-    script.clock.now_ms += 21_000
-    train = script.trains[1]
-    train.replace_keys(dataclasses.replace(train.keys, generation=generation))
-    # A second answer with session 0 refuses the continuation.
-    for session in sessions:
-        certify_input(train, outcome=SessionOutcome.SESSION_MISMATCH, session=session)
-    script.certify_reply(1, Described(), (0, 2, 4))
+    script.clock.now_ms += silence_ms
     script.planner.request_path(PATH[1:], [3])
     script.accept_request(1)
     assert script.list_permitted(PATH[2:3]) == PATH[2:]
-    assert script.list_permitted(PATH[1:3]) == PATH[1:] * is_kept
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/stored-sessions.md")
-def test_train_that_restarts_with_new_keys_leaves_a_dead_area():
-    script = Script((None, None))
-    train = script.trains[1]
-    script.planner.restore_blocks(0, [HeldBlock(2, Detection.UNKNOWN, None, False, False)])
-    script.planner.restore_session(1, SessionId(train.cluster.epoch, 0, 1))
-    train.replace_keys(dataclasses.replace(train.keys, generation=1))
-    script.open_session(1, (0, 2, 4))
-    script.clock.now_ms += 1_000
-    script.planner.request_path(PATH[1:], [3])
-    script.accept_request(1)
-    assert script.list_permitted(PATH[1:3]) == PATH[1:]
+    assert script.list_permitted(PATH[1:3]) == PATH[1:] * is_permitted
 
 
 def test_process_that_one_area_has_fenced_opens_no_session_in_another():
@@ -585,21 +560,11 @@ def test_attempt_outlasts_a_request_of_the_application_if_its_areas_answer_slowl
     assert script.get_requests() == [Release((0,), (2,)), Release((), (0, 2))]
 
 
-@pytest.mark.parametrize(
-    ("line_speeds_kmh", "digest", "expected"),
-    [({}, None, [None, None]), ({1: 40, 0: 20}, None, [40, None]), ({}, bytes(32), [])],
-)
-def test_train_reverses_out_of_a_dead_area_with_the_line_speed_of_a_current_layout(
-    script, line_speeds_kmh, digest, expected
-):
+def test_reversal_across_a_border_needs_the_answers_of_both_areas(script):
     script.obtain_path()
-    topology = dataclasses.replace(build_topology((100,) * 3), line_speeds_kmh=line_speeds_kmh)
-    script.planner.areas[1].topology = dataclasses.replace(
-        topology, digest=digest or topology.digest
-    )
     path = [(1, 1), (0, 3)]
     script.planner.request_path(path, [1])
     script.accept_request(0)
-    blocks = script.planner.get_permitted_path(path, script.clock())
-    assert [each.block.speed_limit_kmh for each in blocks] == expected
-    assert script.list_permitted(path[:1]) == []
+    assert script.list_permitted(path) == []
+    script.accept_request(1)
+    assert script.list_permitted(path) == path

@@ -8,7 +8,6 @@ from local_cluster import TIMEOUT_S
 from test_network import EASTBOUND, Railway
 
 import vumara
-from vumara import link_store
 
 POSITION, PATH = EASTBOUND[5:7], EASTBOUND[5:]
 
@@ -32,7 +31,7 @@ def run_other_process(railway, is_deregistering):
 
 
 @pytest.mark.parametrize("event", ["restart", "other process", "registration"])
-def test_stored_block_under_the_rear_permits_only_its_own_journey(railway, event):
+def test_new_process_waits_for_a_dead_area_under_its_rear(railway, event):
     railway.register_train(0, POSITION)
     if event != "restart":
         run_other_process(railway, event == "registration")
@@ -44,11 +43,10 @@ def test_stored_block_under_the_rear_permits_only_its_own_journey(railway, event
         railway.wait_until(lambda: railway.list_held(0, 2))
     railway.request_path(0, PATH)
     railway.wait_until(lambda: len(railway.list_held(0, 2)) == 2)
-    if event != "restart":
-        end_s = time.monotonic() + 2
-        railway.wait_until(lambda: railway.list_permitted(0) or time.monotonic() >= end_s)
-        assert railway.list_permitted(0) == []
-        railway.areas[1].start_replicas()
+    end_s = time.monotonic() + 2
+    railway.wait_until(lambda: railway.list_permitted(0) or time.monotonic() >= end_s)
+    assert railway.list_permitted(0) == []
+    railway.areas[1].start_replicas()
     if event == "registration":
         del railway.paths[0]
         train.send_registration(POSITION)
@@ -95,35 +93,3 @@ def test_deregistration_whose_deletion_is_lost_spares_the_next_journey(railway):
     train = railway.start_process(0)
     railway.wait_until(lambda: not train._planner.is_deregistering(2))
     assert railway.list_held(0, 2) == [0]
-
-
-@pytest.mark.parametrize("event", ["other process", "registration"])
-def test_crash_at_any_time_leaves_no_usable_block_of_an_earlier_journey(
-    railway, monkeypatch, event
-):
-    railway.register_train(0, POSITION)
-    railway.trains.pop(0).close()
-    cluster = railway.network.areas[1].cluster
-    [file] = cluster.link_directory.glob(f"{cluster.cluster_id.hex()}-*.blocks")
-    if event == "other process":
-        run_other_process(railway, False)
-    railway.areas[1].kill_replicas()
-    write_file, states_at_sessions = link_store._write_train_file, []
-
-    def has_usable_block():
-        return any(not block.is_stopped for block in link_store.read_blocks_file(file))
-
-    def write_file_slowly(path, content):
-        time.sleep(0.5 * (path == file))
-        write_file(path, content)
-        if path.name.startswith(railway.network.areas[2].cluster.cluster_id.hex()):
-            states_at_sessions.extend([has_usable_block()] * (path.suffix == ".session"))
-
-    assert has_usable_block()
-    monkeypatch.setattr(link_store, "_write_train_file", write_file_slowly)
-    train = railway.start_process(0)
-    railway.wait_until(lambda: states_at_sessions)
-    assert states_at_sessions == [event == "registration"]
-    if event == "registration":
-        train.send_registration(POSITION)
-    assert not has_usable_block()

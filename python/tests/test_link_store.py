@@ -9,8 +9,7 @@ import pytest
 from mock_replicas import CLUSTER
 
 from vumara import Client, ConfigError
-from vumara.link_store import RETRY_INTERVAL_MS, LinkWriter, has_stop_file, read_blocks_file
-from vumara.movement import Detection, HeldBlock
+from vumara.link_store import RETRY_INTERVAL_MS, LinkWriter, has_stop_file
 
 FIRST_FILE_NAME = f"{CLUSTER.cluster_id.hex()}-1-1.link"
 
@@ -68,24 +67,3 @@ def test_stop_file_that_cannot_be_examined_counts_as_a_stop(tmp_path):
     assert not has_stop_file(file)
     file.symlink_to(file)
     assert has_stop_file(file)
-
-
-def test_damage_or_a_failed_write_leaves_no_stored_blocks(tmp_path):
-    file, blocks = tmp_path / "1.blocks", (HeldBlock(2, Detection.UNKNOWN, 30, True, False),)
-
-    def store_blocks():
-        writer = LinkWriter(CLUSTER)
-        writer.save_blocks(file, blocks, 0)
-        writer.close()
-        return read_blocks_file(file)
-
-    assert store_blocks() == blocks
-    file.write_bytes(file.read_bytes()[:-2] + bytes(2))
-    assert read_blocks_file(file) == ()
-    assert store_blocks() == blocks
-    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
-    resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
-    try:
-        assert store_blocks() == ()
-    finally:
-        resource.setrlimit(resource.RLIMIT_FSIZE, limits)

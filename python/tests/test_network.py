@@ -170,16 +170,18 @@ def test_train_waits_before_a_dead_area_and_leaves_another_one(railway):
     railway.areas[1].start_replicas()
     railway.wait_for_permission(0, EASTBOUND)
 
-    # A new process has the stored state of its rear in the dead area.
+    # A new process cannot know the state of its rear in the dead area.
     railway.areas[0].kill_replicas()
     railway.place_train(0, EASTBOUND[3:4])
     railway.positions[0] = EASTBOUND[2:4]
     train = railway.start_process(0)
     railway.request_path(0, EASTBOUND[2:])
-    railway.wait_for_permission(0, EASTBOUND[2:])
-    train.wait_for_answers(TIMEOUT_S)
+    end_s = time.monotonic() + 3
+    railway.wait_until(lambda: railway.list_permitted(0) or time.monotonic() >= end_s)
+    assert railway.list_permitted(0) == []
     railway.positions[0] = EASTBOUND[3:4]
     railway.request_path(0, EASTBOUND[3:])
+    railway.wait_for_permission(0, EASTBOUND[3:])
     train.wait_for_answers(TIMEOUT_S)
     railway.areas[0].start_replicas()
     railway.wait_until(lambda: train.connected_areas == {1, 2})

@@ -95,11 +95,22 @@ class PlannerModel:
         train.send_request = record_request
         return train
 
+    def count_replies(self, handle_reply):
+        def handle_counted_reply(reply):
+            self.reply_count += 1
+            handle_reply(reply)
+
+        return handle_counted_reply
+
     def restart_process(self):
         old, self.requests = self.planner, []
         self.trains = [self.create_train(index) for index in range(AREA_COUNT)]
         topologies = [build_topology((100,) * BLOCK_COUNT)] * AREA_COUNT
         self.planner = Planner(dict(enumerate(self.trains)), topologies)
+        self.reply_count = 0
+        for train in self.trains:
+            train.handle_reply = self.count_replies(train.handle_reply)
+            train.handle_superseded_reply = self.count_replies(train.handle_superseded_reply)
         self.compare_call("start")
         for index, area in enumerate(self.areas):
             area.is_open, area.superseded_input = False, None
@@ -182,9 +193,9 @@ class PlannerModel:
             for it in area.held_segments
         )
         reply = TrainReply(outcome, False, 1 if area.has_stop else None, blocks)
-        decision, reply_count = encode_value(TrainReply, reply), train.reply_count
+        decision, reply_count = encode_value(TrainReply, reply), self.reply_count
         certify_input(train, decision, sent=sent, height=self.height)
-        if train.reply_count > reply_count:
+        if self.reply_count > reply_count:
             self.calls.append((index, request, reply))
             self.compare_call(name, index, *decision)
 

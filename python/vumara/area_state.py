@@ -30,7 +30,6 @@ from .movement import (
     Unmarked,
     Wait,
 )
-from .permission import BlockPermission
 
 SILENCE_MS = 1_000
 """How long an area that keeps the deadline may leave requests unanswered."""
@@ -197,16 +196,6 @@ class AreaState:
         """Return whether `segment` is known to be in `passing_block`."""
         topology = self.topology
         return topology is not None and topology.blocks[segment // 2] == self.passing_block
-
-    def judge_reversed_segment(self, segment: int) -> BlockPermission | None:
-        """Judge a `segment` whose reverse is known, from which only its line speed differs."""
-        reverse = self.train.permission.judge_segment(segment ^ 1, (), self.train.read_clock_ms())
-        known, topology = reverse.state if reverse else None, self.topology
-        if not known or not topology or topology.digest != self.train.cluster.layout_digest:
-            return None
-        limits_kmh = (known.speed_limit_kmh, topology.line_speeds_kmh.get(segment))
-        limit_kmh = min((it for it in limits_kmh if it is not None), default=None)
-        return BlockPermission(replace(known, segment=segment, speed_limit_kmh=limit_kmh))
 
     def choose_only_request(self, length: int, is_renewal: bool) -> type[Enter | Claim | Wait]:
         """Return the kind of request for the only part of a stretch, which has `length` segments.

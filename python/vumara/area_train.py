@@ -32,13 +32,9 @@ class AreaTrain(BaseTrain):
         """Called with each other certified reply."""
         self.handle_recovery: Callable[[], None] = lambda: None
         """Called when the area has begun an epoch."""
-        self.handle_takeover: Callable[[], None] = lambda: None
-        """Called when the answer to an open shows that another process has had a session."""
         self.defer_open: Callable[[SessionId], bool] = lambda _: False
         """Takes the session that the first open would end. If true, that awaits `resume_open`."""
         self._deferred_open: tuple[PendingInput, Certificate] | None = None
-        self.reply_count = 0
-        """How many replies were certified, also to superseded requests."""
         self.opened_session: SessionId | None = None
         """The last one that this process has opened."""
         # The lease of the application's newest request, for all requests until its next one.
@@ -89,10 +85,6 @@ class AreaTrain(BaseTrain):
                 return
         super()._handle_certificate(answered, certificate)
 
-    def _handle_takeover(self) -> None:
-        super()._handle_takeover()
-        self.handle_takeover()
-
     def _convert_registration(self, path: tuple[int, ...]) -> Request:
         return Enter(path, 0)
 
@@ -102,7 +94,6 @@ class AreaTrain(BaseTrain):
 
     def _handle_superseded_answer(self, answered: PendingInput, answer: Answer) -> None:
         super()._handle_superseded_answer(answered, answer)
-        self.reply_count += 1
         self.handle_superseded_reply(decode_value(TrainReply, answer.decision))
 
     def _handle_answer(self, answered: PendingInput, answer: Answer) -> None:
@@ -112,5 +103,4 @@ class AreaTrain(BaseTrain):
             self.opened_session = SessionId(
                 self.cluster.epoch, self.keys.generation, answer.session
             )
-        self.reply_count += 1
         self.handle_reply(self.reply)

@@ -4,8 +4,8 @@ This module performs no I/O.
 """
 
 import functools
-from collections.abc import Collection, Iterable, Mapping, Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass
 from itertools import dropwhile, pairwise, takewhile
 
 from .area_state import SILENCE_MS, AreaState, Deregistration, PartState
@@ -59,7 +59,6 @@ class Planner:
             train.handle_reply = functools.partial(self._handle_reply, index)
             train.handle_superseded_reply = self.areas[index].record_stops
             train.handle_recovery = functools.partial(self._handle_recovery, index)
-            train.handle_takeover = self._invalidate_known_blocks
             train.defer_open = functools.partial(self._defer_open, index)
         self.path: tuple[NetworkSegment, ...] = ()
         # `None` for a registration, and before the first request.
@@ -108,18 +107,6 @@ class Planner:
         area = self.areas[index]
         return area.train.opened_session or area.stored_session or SessionId()
 
-    def restore_blocks(self, area: int, blocks: Iterable[HeldBlock]) -> None:
-        """Adopt what an earlier process last knew of its blocks in `area`, until that answers."""
-        known_blocks = {block.segment // 2: block for block in blocks}
-        self.areas[area].train.permission.known_blocks = known_blocks
-
-    def list_blocks_to_store(self, area: int) -> tuple[HeldBlock, ...]:
-        """Return what a later process must restore, which is nothing for a path within `area`."""
-        if {each for each, _ in self.path} == {area}:
-            return ()
-        blocks = self.areas[area].train.permission.known_blocks.values()
-        return tuple(replace(block, detection=Detection.UNKNOWN) for block in blocks)
-
     def find_stop_to_store(self, index: int) -> bool | None:
         """Return whether a later process must restore a stop, or `None` if no end is certified."""
         area = self.areas[index]
@@ -131,8 +118,6 @@ class Planner:
         self._replace_path(path, None)
         self._end_attempt()
         for index, area in self.areas.items():
-            # A removal may have ended the journey in an area that the train cannot reach.
-            area.train.permission.invalidate_known_blocks()
             if segments := tuple(segment for each, segment in path if each == index):
                 area.train.start_lease()
                 area.deferred_registration = Register(segments)
@@ -158,15 +143,9 @@ class Planner:
         """End the first opens if an area has fenced the train. They would fence a later process."""
         trains = [area.train for area in self.areas.values()]
         if any(train.is_fenced for train in trains):
-            self._invalidate_known_blocks()
             for train in trains:
                 if train.reply is None and not train.is_fenced:
                     train.fence_session()
-
-    def _invalidate_known_blocks(self) -> None:
-        """Act on a takeover, since the other process may begin another journey."""
-        for area in self.areas.values():
-            area.train.permission.invalidate_known_blocks()
 
     def confirm_sessions(self) -> set[int]:
         """Send the deferred opens that are due, and return the areas that the others wait for."""
@@ -232,8 +211,7 @@ class Planner:
             if segment // 2 in area.provisional_links:
                 return None
             links_ahead = [link for each, link in links[front + 1 : index] if each == area_index]
-            block = area.train.permission.judge_segment(segment, links_ahead, now_ms)
-            return block or area.judge_reversed_segment(segment)
+            return area.train.permission.judge_segment(segment, links_ahead, now_ms)
 
         occupied_links = {(area, segment // 2) for area, segment in occupied_segments}
         blocks = list_permitted_blocks(links, occupied_links, judge_index)
@@ -255,22 +233,16 @@ class Planner:
             self._end_attempt()
         self.areas[index].record_recovery()
 
-    def _check_stored_session(self, area: AreaState, reply: TrainReply) -> None:
+    def _check_stored_session(self, area: AreaState) -> None:
         """The journey is the same if the area's first session directly follows the stored one."""
         stored, opened, area.stored_session = area.stored_session, area.train.opened_session, None
-        if stored is None or opened is None:
-            return
-        if stored == opened._replace(number=opened.number - 1):
-            if area.deregistration is Deregistration.RESTORED:
-                area.deregistration = Deregistration.CONFIRMED
-        elif reply.authority:
-            for state in self.areas.values():
-                if state.train.opened_session is None:
-                    state.train.permission.invalidate_known_blocks()
+        is_next = opened is not None and stored == opened._replace(number=opened.number - 1)
+        if is_next and area.deregistration is Deregistration.RESTORED:
+            area.deregistration = Deregistration.CONFIRMED
 
     def _handle_reply(self, index: int, reply: TrainReply) -> None:
         area, parts = self.areas[index], self._part_segments
-        self._check_stored_session(area, reply)
+        self._check_stored_session(area)
         self._last_reply_area = index
         is_new = area.deregistration is Deregistration.REQUESTED
         if is_new and area.train.request == Deregister() and reply.outcome != Described():

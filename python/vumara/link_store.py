@@ -2,8 +2,7 @@
 
 Each has its own file, which is written atomically after its predecessor. So processes that share a
 directory need no lock, and none can shorten the chain that another has stored. An empty file states
-that the area is stopping a network's train, and others have its deregistration, the last known
-state of its blocks, and the session that these belong to.
+that the area is stopping a network's train, and others have its deregistration and its session.
 """
 
 import contextlib
@@ -16,19 +15,14 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from .area_train import SessionId
-from .borsh import decode_value, encode_value
 from .chain import follow_link
 from .config import Cluster
-from .crypto import compute_hash
 from .errors import ConfigError, EncodingError
-from .movement import HeldBlock
 from .statement_files import encode_statement_file, list_statement_files, load_stored_statements
 
 RETRY_INTERVAL_MS = 1_000
 PROBE_BYTES = 4_096
 """A smaller file may fit into the metadata of a full file system."""
-BLOCKS_LABEL = b"vumara stored blocks 1"
-"""A file of blocks has this hash of their encoding, and then the encoding."""
 SESSION_FORMAT = struct.Struct("<IHI")
 FAILURE_WARNINGS = {
     ".link": "a restart would trust replaced keys until this link is stored",
@@ -36,7 +30,6 @@ FAILURE_WARNINGS = {
     " manifest is stored",
     ".stop": "a restart would not know whether the area is stopping the train",
     ".deregistration": "a restart would not deliver the train's deregistration to the area",
-    ".blocks": "a restart would not know the blocks under the train's rear",
     ".session": "a restart would take the train's stored state to be of an earlier journey",
     ".replacement": "a restart would trust replaced recovery keys until this file is stored",
 }
@@ -69,17 +62,6 @@ def read_session_file(file: Path) -> SessionId | None:
         return None
     except (OSError, struct.error):
         return SessionId()
-
-
-def read_blocks_file(file: Path) -> tuple[HeldBlock, ...]:
-    """Return what `LinkWriter.save_blocks` has stored, or nothing if it is missing or damaged."""
-    try:
-        content = file.read_bytes()
-    except OSError:
-        return ()
-    if content[:32] != compute_hash(BLOCKS_LABEL, content[32:]):
-        return ()
-    return tuple(decode_value(tuple[HeldBlock, ...], content[32:]))
 
 
 def load_stored_links(cluster: Cluster) -> Cluster:
@@ -115,12 +97,11 @@ class LinkWriter:
             _probe_directory(cluster.link_directory)
         # Each file with its content, and the epoch that it stores.
         self._files: deque[tuple[Path, bytes, int]] = deque()
-        # The newest and the written content of each train's files, or `None` for no file.
+        # The required and the last written content of each train's files. `None` is no file.
         self._train_files: dict[Path, bytes | None] = {}
         self._written_train_files: dict[Path, bytes | None] = {}
         self._executor = ThreadPoolExecutor(1, "link-store")
         self._last_write: Future[None] | None = None
-        self._last_blocks_write: Future[None] | None = None
         self._retry_at_ms = 0
         self._last_warnings: set[str] = set()
 
@@ -151,18 +132,6 @@ class LinkWriter:
         """Start to store `session` in `file`, or to delete that for `None`."""
         self._save_train_file(file, SESSION_FORMAT.pack(*session) if session else None, now_ms)
 
-    def save_blocks(self, file: Path, blocks: tuple[HeldBlock, ...], now_ms: int) -> None:
-        """Start to store `blocks` in `file`. A failed write leaves no earlier ones."""
-        encoding = encode_value(tuple[HeldBlock, ...], blocks)
-        content = compute_hash(BLOCKS_LABEL, encoding) + encoding if blocks else None
-        self._save_train_file(file, content, now_ms)
-        self._last_blocks_write = self._last_write
-
-    def wait_for_blocks(self) -> None:
-        """Wait until the write of each earlier `save_blocks` has succeeded or failed."""
-        if self._last_blocks_write:
-            self._last_blocks_write.result()
-
     def _save_train_file(self, file: Path, content: bytes | None, now_ms: int) -> None:
         if (file, content) not in self._train_files.items():
             self._train_files[file] = content
@@ -189,9 +158,7 @@ class LinkWriter:
 
     def _write_files(self) -> None:
         errors: dict[str, OSError] = {}
-        # A stored session validates the stored blocks, so it must follow them.
-        files = sorted(self._train_files.copy().items(), key=lambda it: it[0].suffix != ".blocks")
-        for file, content in files:
+        for file, content in self._train_files.copy().items():
             if (file, content) not in self._written_train_files.items():
                 self._written_train_files.pop(file, None)
                 try:
@@ -215,14 +182,13 @@ class LinkWriter:
 
 
 def _write_train_file(file: Path, content: bytes | None) -> None:
-    # Outdated blocks must not outlive a failed write. A stop or a deregistration must.
-    if content is None or file.suffix == ".blocks":
-        with contextlib.suppress(FileNotFoundError):
-            file.unlink()
-            _sync_directory(file.parent)
     if content is not None:
         _create_directory(file.parent)
         _replace_file(file, content)
+    else:
+        with contextlib.suppress(FileNotFoundError):
+            file.unlink()
+            _sync_directory(file.parent)
 
 
 def _probe_directory(directory: Path) -> None:

@@ -17,13 +17,11 @@ from .device import Clock
 from .errors import ConfigError, EncodingError
 from .layout import compute_distance_m
 from .link_store import (
-    LinkWriter,
     find_stop_file,
     has_stop_file,
-    read_blocks_file,
     read_session_file,
 )
-from .movement import MAX_PATH_LENGTH, HeldBlock, TrainReply
+from .movement import MAX_PATH_LENGTH, TrainReply
 from .network import Area, Network, NetworkSegment
 from .train import collect_marks
 
@@ -33,13 +31,10 @@ EPOCH_CHECK_DURATION_MS = 3_000
 
 
 class _AreaClient(Client):
-    journey_writer: LinkWriter
-    """Stores the blocks and the sessions. All areas share it, which orders their writes."""
     _stop_file: Path | None = None
     _has_saved_stop = False
     _saved_deregistration: SessionId | None = None
     _saved_session: SessionId | None = None
-    _saved_blocks: tuple[HeldBlock, ...] = ()
 
     def add_area_train(self, train: int, area: Area) -> AreaTrain | None:
         """Start the train with the index `train`, unless the client has no keys for it."""
@@ -61,12 +56,6 @@ class _AreaClient(Client):
         self._has_saved_stop = self._stop_file is not None and has_stop_file(self._stop_file)
         return self._has_saved_stop
 
-    def load_blocks(self) -> tuple[HeldBlock, ...]:
-        """Return the last known state of the blocks of the train of `load_stop`."""
-        if self._stop_file:
-            self._saved_blocks = read_blocks_file(self._stop_file.with_suffix(".blocks"))
-        return self._saved_blocks
-
     def load_deregistration(self) -> SessionId | None:
         """Return the session of a deregistration of that train that the area had yet to answer."""
         file = self._stop_file and self._stop_file.with_suffix(".deregistration")
@@ -83,13 +72,13 @@ class _AreaClient(Client):
         if self._stop_file and session != self._saved_deregistration:
             self._saved_deregistration = session
             file = self._stop_file.with_suffix(".deregistration")
-            self.journey_writer.save_session(file, session, self._clock())
+            self._link_writer.save_session(file, session, self._clock())
 
     def save_session(self, session: SessionId | None) -> None:
         """Store the last `session` that this process has opened, if any."""
         if self._stop_file and session not in (None, self._saved_session):
             file, self._saved_session = self._stop_file.with_suffix(".session"), session
-            self.journey_writer.save_session(file, session, self._clock())
+            self._link_writer.save_session(file, session, self._clock())
 
     def save_stop(self, is_stopping: bool | None) -> None:
         """Store whether the area is stopping that train, unless that is unknown."""
@@ -98,12 +87,6 @@ class _AreaClient(Client):
         elif self._stop_file:
             self._has_saved_stop = not self._has_saved_stop
             self._link_writer.save_stop(self._stop_file, self._has_saved_stop, self._clock())
-
-    def save_blocks(self, blocks: tuple[HeldBlock, ...]) -> None:
-        """Store the last known state of that train's `blocks`."""
-        if self._stop_file and blocks != self._saved_blocks:
-            file, self._saved_blocks = self._stop_file.with_suffix(".blocks"), blocks
-            self.journey_writer.save_blocks(file, blocks, self._clock())
 
 
 class NetworkTrain:
@@ -142,14 +125,11 @@ class NetworkTrain:
                 raise ConfigError(f"keys has no entry for train {train} in any area")
             self._resources = stack.pop_all()
         self._planner = Planner(self._trains, [area.topology for area in network.areas])
-        self._journey_writer = self._clients[min(self._trains)]._link_writer
         for area, client in enumerate(self._clients):
-            client.journey_writer = self._journey_writer
             # A stop also applies if the key file has lost the area's section.
             if client.load_stop(train):
                 self._planner.restore_stop(area)
             if area in self._trains:
-                self._planner.restore_blocks(area, client.load_blocks())
                 # It has its own session: a process that only this area has fenced can store one.
                 if session := client.load_deregistration():
                     self._planner.restore_deregistration(area)
@@ -196,9 +176,6 @@ class NetworkTrain:
         if not path:
             raise EncodingError("path of a registration must not be empty")
         self._planner.register_path(self._check_path(path))
-        # Only a poll sends it. No later process may find the last journey's blocks.
-        self._save_blocks()
-        self._journey_writer.wait_for_blocks()
         self._has_requested = True
 
     def send_move(
@@ -213,7 +190,7 @@ class NetworkTrain:
     ) -> tuple[NetworkBlock, ...]:
         """Return the blocks on which the train may move now, as `Train.get_permitted_path` does.
 
-        A block behind the front in a dead area has its last known state.
+        Every area that the train is on must have given an unlapsed permission.
         """
         return self._planner.get_permitted_path(occupied_segments, self._clock())
 
@@ -260,23 +237,12 @@ class NetworkTrain:
             self._clients[area].disconnect()
         self._connected_areas = needed_areas
         clients = [self._clients[area] for area in needed_areas]
-        reply_count = self._count_replies()
         poll_clients(clients, self._selector, self._clock, timeout_s)
-        # A fenced process gets no reply, and so overwrites no blocks that its successor stores.
-        if self._count_replies() > reply_count:
-            self._save_blocks()
         for area, train in self._trains.items():
             client, session = self._clients[area], self._planner.get_last_session(area)
             client.save_stop(self._planner.find_stop_to_store(area))
             client.save_deregistration(session if self._planner.is_deregistering(area) else None)
             client.save_session(train.opened_session)
-
-    def _save_blocks(self) -> None:
-        for area in self._trains:
-            self._clients[area].save_blocks(self._planner.list_blocks_to_store(area))
-
-    def _count_replies(self) -> int:
-        return sum(train.reply_count for train in self._trains.values())
 
     def wait_until(
         self, condition: Callable[[], bool], timeout_s: float = DEFAULT_TIMEOUT_S

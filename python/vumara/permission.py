@@ -55,13 +55,10 @@ class _UsableBlock:
 
 @dataclass(frozen=True)
 class BlockPermission:
-    """What one cluster's replies allow on one segment."""
+    """What one cluster's unlapsed permission allows on one segment."""
 
     state: HeldBlock
-    """The last known one."""
-    is_current: bool = False
-    """The train relies on the block, and its lease has not lapsed."""
-    is_enterable: bool = False
+    is_enterable: bool
 
 
 def list_permitted_blocks(
@@ -71,8 +68,9 @@ def list_permitted_blocks(
 ) -> dict[int, HeldBlock]:
     """Return the blocks on which a train may move, by their index in its path, rear first.
 
-    `judge_index` takes an index and that of the front. It returns `None` unless a certificate has
-    listed that segment as held, in the path's direction.
+    `judge_index` takes an index and that of the front. It returns `None` unless that segment has an
+    unlapsed permission in the path's direction. The rear needs one like the front: an area that no
+    longer answers may have stopped the train.
     """
     links = set(occupied_links)
     indexes = [index for index, link in enumerate(path_links) if link in links]
@@ -81,12 +79,12 @@ def list_permitted_blocks(
     blocks, front = {}, indexes[-1]
     for index in indexes:
         block = judge_index(index, front)
-        if not block or block.state.is_stopped or (index == front and not block.is_current):
+        if not block or block.state.is_stopped:
             return {}
         blocks[index] = block.state
     for index in range(front + 1, len(path_links)):
         block = judge_index(index, front)
-        if not (block and block.is_current and block.is_enterable):
+        if not (block and block.is_enterable):
             break
         blocks[index] = block.state
     return blocks
@@ -101,9 +99,6 @@ class Permission:
         # That of the newest request. It states the train's direction.
         self._path: tuple[int, ...] = ()
         self._lease = Lease()
-        self.known_blocks: dict[int, HeldBlock] = {}
-        """By link, the last known state of each held block, also from an open or an earlier
-        process. Only a block behind the front is permitted on it."""
         self.is_stopped = False
         """A reply has shown a stop order or a removal, and none has shown its end."""
         self.is_removed = False
@@ -122,17 +117,15 @@ class Permission:
         """Judge `segment` of the train's path, which follows the `links_ahead` of its front."""
         block = next((each for each in self._blocks if each.state.segment == segment), None)
         if block and not self.is_stopped and self.is_valid(now_ms) and block.is_confirmed(now_ms):
-            return BlockPermission(block.state, True, block.is_enterable(links_ahead))
-        known = self.known_blocks.get(segment // 2)
-        return BlockPermission(known) if known and known.segment == segment else None
+            return BlockPermission(block.state, block.is_enterable(links_ahead))
+        return None
 
     def get_path(self, occupied_segments: Collection[int], now_ms: int) -> tuple[HeldBlock, ...]:
         """Return the permitted blocks, rear first, of a train on `occupied_segments`."""
         links = [segment // 2 for segment in self._path[: len(self._blocks)]]
 
         def judge_index(index: int, front: int) -> BlockPermission | None:
-            block = self.judge_segment(self._path[index], links[front + 1 : index], now_ms)
-            return block if block and block.is_current else None
+            return self.judge_segment(self._path[index], links[front + 1 : index], now_ms)
 
         occupied_links = {segment // 2 for segment in occupied_segments}
         return tuple(list_permitted_blocks(links, occupied_links, judge_index).values())
@@ -147,18 +140,12 @@ class Permission:
             for block in self._blocks
         )
 
-    def invalidate_known_blocks(self) -> None:
-        """Make each block's last known state a stop, until the reply to a request replaces it."""
-        blocks = self.known_blocks.items()
-        self.known_blocks = {link: replace(it, is_stopped=True) for link, it in blocks}
-
     def retain_blocks(self, path: Sequence[int]) -> None:
         """Rule 11.1: rely only on the leading held blocks of `path`, before it is transmitted.
 
         The retained blocks are adjacent, even if `path` is disconnected.
         """
-        self._path, links = tuple(path), {segment // 2 for segment in path}
-        self.known_blocks = {link: it for link, it in self.known_blocks.items() if link in links}
+        self._path = tuple(path)
         segments = [block.state.segment for block in self._blocks]
         if path and path[0] ^ 1 in segments:
             segments = [segment ^ 1 for segment in reversed(segments)]
@@ -181,12 +168,6 @@ class Permission:
             else:
                 blocks.append(_UsableBlock(state, _keeps_admission(reply, index)))
         self._blocks = tuple(blocks)
-        self.known_blocks = {
-            block.link: block.state
-            if block.is_confirmed(lease.sent_ms)
-            else replace(block.state, is_stopped=True)
-            for block in blocks
-        }
         # A refusal lists the earlier path, which may run the other way.
         self.retain_blocks(self._path)
         self.is_stopped, self.is_removed = _is_stop(reply), reply.is_removed
@@ -210,9 +191,6 @@ class Permission:
             )
             for block in takewhile(lambda block: block.link in indexes, self._blocks)
         )
-        self.known_blocks = {
-            link: restrict_state(it) for link, it in self.known_blocks.items() if link in indexes
-        }
 
     def mark_occupied(self, segment: int) -> None:
         """Adopt the statement of 3 replicas that `segment` has become occupied since the reply."""
@@ -234,10 +212,6 @@ class Permission:
         """
         self.is_stopped, self.is_removed = _is_stop(reply), reply.is_removed
         held = {state.segment // 2: state for state in reply.authority}
-        self.known_blocks = {
-            link: _describe_state(state, self.known_blocks.get(link))
-            for link, state in held.items()
-        }
         if any(block.link not in held for block in self._blocks):
             return False
         self._blocks = tuple(_update_block(block, held[block.link]) for block in self._blocks)
@@ -303,21 +277,20 @@ def _restrict_state(previous: HeldBlock, newer: HeldBlock) -> HeldBlock:
     )
 
 
-def _describe_state(described: HeldBlock, previous: HeldBlock | None) -> HeldBlock:
+def _describe_state(described: HeldBlock, previous: HeldBlock) -> HeldBlock:
     """An open shows no block as clear, so a block stays as clear as the last request showed it.
 
     A hidden `CLEAR` also hides a permit, so an unknown block stays on sight. An open proves no
     switch report fresh, so a stopped block stays stopped.
     """
-    if previous is not None:
-        is_unknown = described.detection is Detection.UNKNOWN
-        is_hidden = is_unknown and previous.detection is Detection.CLEAR
-        described = replace(
-            described,
-            detection=Detection.CLEAR if is_hidden else described.detection,
-            is_stopped=described.is_stopped or previous.is_stopped,
-            is_on_sight=described.is_on_sight or (is_unknown and previous.is_on_sight),
-        )
+    is_unknown = described.detection is Detection.UNKNOWN
+    is_hidden = is_unknown and previous.detection is Detection.CLEAR
+    described = replace(
+        described,
+        detection=Detection.CLEAR if is_hidden else described.detection,
+        is_stopped=described.is_stopped or previous.is_stopped,
+        is_on_sight=described.is_on_sight or (is_unknown and previous.is_on_sight),
+    )
     return _derive_on_sight(described, previous)
 
 

@@ -51,14 +51,14 @@ struct Script {
     client: Option<NetworkClient>,
     /// Without resends.
     inputs: Vec<(usize, Input)>,
-    /// By area, what a link directory would have: the stop and the blocks.
-    files: Vec<(bool, Vec<HeldBlock>)>,
+    /// By area, whether a link directory would have a stop.
+    stored_stops: Vec<bool>,
 }
 
 impl Script {
-    /// `files` has one entry per area.
-    fn new(files: Vec<(bool, Vec<HeldBlock>)>) -> Self {
-        let area_count = files.len() as u32;
+    /// `stored_stops` has one entry per area.
+    fn new(stored_stops: Vec<bool>) -> Self {
+        let area_count = stored_stops.len() as u32;
         let create_area = |area| Area {
             name: format!("area{area}"),
             cluster_id: [area as u8; 16],
@@ -82,11 +82,10 @@ impl Script {
                 network.area_ids().map(|it| (it, keys.clone())),
             );
             client.add_train(now, group, keys.collect()).unwrap();
-            for (area, (has_stop, blocks)) in network.area_ids().zip(&files) {
+            for (area, has_stop) in network.area_ids().zip(&stored_stops) {
                 if *has_stop {
                     client.restore_stop(NETWORK_TRAIN, area);
                 }
-                client.restore_blocks(NETWORK_TRAIN, area, blocks.clone());
             }
             Some(client)
         };
@@ -95,7 +94,7 @@ impl Script {
             mocks,
             client,
             inputs: Vec::new(),
-            files,
+            stored_stops,
         }
     }
 
@@ -164,10 +163,8 @@ impl Script {
     /// Returns the result as JSON.
     fn execute_call(&mut self, name: &str, numbers: &[u64]) -> String {
         match (name, numbers) {
-            ("start", &[area_count]) => {
-                *self = Self::new(vec![(false, Vec::new()); area_count as usize])
-            }
-            ("restart", []) => *self = Self::new(self.files.clone()),
+            ("start", &[area_count]) => *self = Self::new(vec![false; area_count as usize]),
+            ("restart", []) => *self = Self::new(self.stored_stops.clone()),
             ("advance_clock", &[duration_ms]) => {
                 for area in 0..self.mocks.len() {
                     self.run_area(area, |mock| mock.run_for(duration_ms * MS));
@@ -199,13 +196,10 @@ impl Script {
             return drop(self.mocks[0].take_events());
         };
         client.handle_timeout(self.mocks[0].now);
-        let events = Vec::from_iter(std::iter::from_fn(|| client.poll_event()));
-        for (area, (has_stop, blocks)) in self.network.area_ids().zip(&mut self.files) {
+        while client.poll_event().is_some() {}
+        for (area, has_stop) in self.network.area_ids().zip(&mut self.stored_stops) {
             let planner = client.get_planner(NETWORK_TRAIN);
             *has_stop = planner.find_stop_to_store(area).unwrap_or(*has_stop);
-            if (events.iter()).any(|it| matches!(it.event, Event::Answered { .. })) {
-                *blocks = client.list_blocks_to_store(NETWORK_TRAIN, area);
-            }
         }
     }
 

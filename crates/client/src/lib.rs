@@ -44,7 +44,7 @@ pub use endpoint::{Action, ConnectionError, ConnectionId, Endpoint, GroupId, Mic
 pub use event::{
     ControllerHandle, DeviceHandle, DispatcherHandle, Event, SensorHandle, Ticket, TrainHandle,
 };
-pub use link_store::{LinkStore, SessionId, WriteBarrier};
+pub use link_store::{LinkStore, SessionId};
 pub use monitor::ReplicaStatus;
 pub use network::{
     AreaResult, AreaResults, AreaStatus, Holding, NetworkClient, NetworkClientError,

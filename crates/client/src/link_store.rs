@@ -1,11 +1,11 @@
 //! Stores the links and manifests that a client has verified, so that it trusts no replaced key and no
 //! earlier epoch after a restart. It also stores which of a network's trains the area is stopping or
-//! has yet to deregister, the last known state of their blocks, and the sessions that these belong to.
+//! has yet to deregister, and their sessions.
 //!
 //! Each has its own file, which is written atomically after its predecessor. So processes that
 //! share a directory need no lock, and none can shorten the chain that another has stored.
 //!
-//! A thread writes and syncs the files, and only a [`WriteBarrier`] and closing the client wait for it. A
+//! A thread writes and syncs the files, and only closing the client waits for it. A
 //! failed write is retried every second. A console continues with the links before a damaged file.
 
 use std::io::{self, Write};
@@ -18,19 +18,17 @@ use std::time::Duration;
 use std::{collections::BTreeMap, collections::VecDeque, fs};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vumara_authority::{Encoding, HeldBlock};
+use vumara_authority::Encoding;
 use vumara_change::SignedLink;
 use vumara_config::{
     ConfigError, StatementFile, Visibility, create_missing_directory, probe_directory,
     replace_file, sync_parent_directory,
 };
-use vumara_protocol::{DeviceId, HashDomain, SignedStatement, StatementError};
+use vumara_protocol::{DeviceId, SignedStatement, StatementError};
 
 use crate::Client;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// A file of blocks has this hash of their encoding, and then the encoding. The label states the version.
-const BLOCKS_DOMAIN: HashDomain = HashDomain::new("vumara stored blocks 1");
 
 /// Names one session of a device in one cluster. The default precedes the first one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -65,39 +63,6 @@ enum PendingWrite {
         path: PathBuf,
         content: Option<Vec<u8>>,
     },
-    /// The file exists unless there are none.
-    Blocks {
-        path: PathBuf,
-        blocks: Vec<HeldBlock>,
-    },
-}
-
-enum WriterMessage {
-    Write(PendingWrite),
-    /// The writer drops it once it has handled the earlier messages.
-    Signal(Sender<()>),
-    Wait(WriteBarrier),
-}
-
-/// Completes when several stores have no file of blocks that an earlier [`LinkStore::save_blocks`] has
-/// replaced, unless its deletion has failed.
-pub struct WriteBarrier(Receiver<()>);
-
-impl WriteBarrier {
-    /// Follows the blocks that `stores` have been given so far.
-    pub fn new(stores: &[LinkStore]) -> io::Result<Self> {
-        let (signal, receiver) = mpsc::channel();
-        let stores = stores.iter().filter(|it| it.has_queued_blocks);
-        for (sender, _) in stores.filter_map(|it| it.writer.as_ref()) {
-            send_to_writer(sender, WriterMessage::Signal(signal.clone()))?;
-        }
-        Ok(Self(receiver))
-    }
-
-    /// Blocks until it has completed.
-    pub fn wait(self) {
-        _ = self.0.recv();
-    }
 }
 
 /// The directory of one [`Client`]'s links and manifests. Dropping it waits for the last write.
@@ -110,10 +75,8 @@ pub struct LinkStore {
     saved_number: u32,
     /// What the writer was last given for each train, and each extension of a marker's file.
     saved_markers: BTreeMap<(DeviceId, &'static str), Option<Vec<u8>>>,
-    saved_blocks: BTreeMap<DeviceId, Vec<HeldBlock>>,
-    has_queued_blocks: bool,
     /// Starts with the first write.
-    writer: Option<(Sender<WriterMessage>, JoinHandle<()>)>,
+    writer: Option<(Sender<PendingWrite>, JoinHandle<()>)>,
 }
 
 impl LinkStore {
@@ -145,8 +108,6 @@ impl LinkStore {
             saved_statement_count: client.get_statements().len(),
             saved_number: client.get_cluster().configuration_number,
             saved_markers: BTreeMap::new(),
-            saved_blocks: BTreeMap::new(),
-            has_queued_blocks: false,
             writer: None,
         };
         let result = result.and(store.load_links(client));
@@ -278,50 +239,7 @@ impl LinkStore {
         self.save_marker(client, train, "deregistration", content)
     }
 
-    /// Returns what an earlier process passed to [`Self::save_blocks`], or nothing if the file is
-    /// missing or damaged.
-    pub fn load_blocks(&mut self, client: &Client, train: DeviceId) -> Vec<HeldBlock> {
-        let bytes = match fs::read(self.get_train_path(client, train, "blocks")) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                self.saved_blocks.insert(train, Vec::new());
-                return Vec::new();
-            }
-            result => result.unwrap_or_default(),
-        };
-        (bytes.split_first_chunk())
-            .filter(|(digest, encoding)| BLOCKS_DOMAIN.hash_bytes(encoding).0 == **digest)
-            .and_then(|(_, encoding)| borsh::from_slice(encoding).ok())
-            .unwrap_or_default()
-    }
-
-    /// Stores the last known state of the `blocks` that `train` holds in the area of `client`, like a
-    /// link. A failed write leaves no earlier state.
-    pub fn save_blocks(
-        &mut self,
-        client: &Client,
-        train: DeviceId,
-        blocks: Vec<HeldBlock>,
-    ) -> io::Result<()> {
-        if self.saved_blocks.get(&train) == Some(&blocks) {
-            return Ok(());
-        }
-        self.saved_blocks.insert(train, blocks.clone());
-        let path = self.get_train_path(client, train, "blocks");
-        self.has_queued_blocks = true;
-        self.queue_write(client, PendingWrite::Blocks { path, blocks })
-    }
-
-    /// Makes all later writes follow `barrier`. Call it before storing a new session, which validates
-    /// the stored blocks of every area.
-    pub fn queue_barrier(&mut self, client: &Client, barrier: WriteBarrier) -> io::Result<()> {
-        self.send_message(client, WriterMessage::Wait(barrier))
-    }
-
     fn queue_write(&mut self, client: &Client, write: PendingWrite) -> io::Result<()> {
-        self.send_message(client, WriterMessage::Write(write))
-    }
-
-    fn send_message(&mut self, client: &Client, message: WriterMessage) -> io::Result<()> {
         let (sender, _) = match &mut self.writer {
             Some(writer) => writer,
             None => {
@@ -334,7 +252,7 @@ impl LinkStore {
                 (self.writer).insert((sender, builder.spawn(move || writer.run(&receiver))?))
             }
         };
-        send_to_writer(sender, message)
+        (sender.send(write)).map_err(|_| io::Error::other("the link-store thread has ended"))
     }
 
     /// Fails while the sensors of `client` may not report.
@@ -352,10 +270,6 @@ impl LinkStore {
         );
         Err(ConfigError::new(&self.directory, message))
     }
-}
-
-fn send_to_writer(sender: &Sender<WriterMessage>, message: WriterMessage) -> io::Result<()> {
-    (sender.send(message)).map_err(|_| io::Error::other("the link-store thread has ended"))
 }
 
 fn load_statements(directory: &Path, client: &mut Client) -> Result<(), ConfigError> {
@@ -392,17 +306,11 @@ struct Writer {
 }
 
 impl Writer {
-    fn run(&self, receiver: &Receiver<WriterMessage>) {
+    fn run(&self, receiver: &Receiver<PendingWrite>) {
         let (mut writes, mut is_open, mut last_warning) = (VecDeque::new(), true, None);
         while is_open {
             match receiver.recv_timeout(RETRY_INTERVAL) {
-                Ok(WriterMessage::Signal(signal)) => drop(signal),
-                Ok(WriterMessage::Wait(barrier)) => barrier.wait(),
-                Ok(WriterMessage::Write(write)) => {
-                    if let PendingWrite::Blocks { path, .. } = &write {
-                        // An earlier write may be failing. This one reports its own error.
-                        _ = remove_stored_file(path);
-                    }
+                Ok(write) => {
                     writes.retain(|earlier| !write.supersedes(earlier));
                     writes.push_back(write);
                 }
@@ -434,14 +342,7 @@ impl Writer {
                 path,
                 content: Some(content),
             } => write_bytes(path, content),
-            PendingWrite::Blocks { path, blocks } if !blocks.is_empty() => {
-                let encoding = borsh::to_vec(blocks).expect("a vector accepts all bytes");
-                let digest = BLOCKS_DOMAIN.hash_bytes(&encoding);
-                write_bytes(path, &[&digest.0[..], &encoding].concat())
-            }
-            PendingWrite::Marker { path, .. } | PendingWrite::Blocks { path, .. } => {
-                remove_stored_file(path)
-            }
+            PendingWrite::Marker { path, .. } => remove_stored_file(path),
             PendingWrite::Statement(signed) => {
                 StatementFile::write_statement(directory, signed)?;
                 (self.stored_epoch).fetch_max(signed.statement.epoch, Ordering::Release);
@@ -464,8 +365,7 @@ impl PendingWrite {
         match (self, earlier) {
             // No link of an earlier epoch is read again.
             (Self::Statement(it), Self::Link { .. }) => it.statement.get_manifest().is_some(),
-            (Self::Marker { path, .. }, Self::Marker { path: other, .. })
-            | (Self::Blocks { path, .. }, Self::Blocks { path: other, .. }) => path == other,
+            (Self::Marker { path, .. }, Self::Marker { path: other, .. }) => path == other,
             _ => false,
         }
     }
@@ -480,7 +380,6 @@ impl PendingWrite {
                 "a restart would not know whether the area is stopping the train, or lacks its \
                  deregistration"
             }
-            Self::Blocks { .. } => "a restart would not know the blocks under the train's rear",
             Self::Statement(signed) if signed.statement.get_manifest().is_some() => {
                 "sensors do not report, and a restart would trust the previous epoch, until this \
                  manifest is stored"

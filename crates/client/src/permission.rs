@@ -50,9 +50,6 @@ pub(crate) struct Permission {
     /// reply's order and direction, for which alone the limits hold. Here `is_on_sight` says how a
     /// train moves in the block, and admits it to none.
     relied_blocks: Vec<HeldBlock>,
-    /// The last known state of each held block, also from an open or from an earlier process. Only a
-    /// block behind the front is permitted on it.
-    pub(crate) known_blocks: Vec<HeldBlock>,
     /// Those of `relied_blocks` that keep their earlier detection, flag and validity.
     unconfirmed_blocks: Vec<UnconfirmedBlock>,
     /// Those that the train may enter on sight, whatever their detection.
@@ -153,9 +150,9 @@ fn update_block(reply: &TrainReply, index: usize, previous: Option<&HeldBlock>) 
 /// the train could have relied on that just as long without the open. A hidden `Clear` also hides a
 /// permit, so an `Unknown` block stays on sight. It proves no switch report fresh, so a stopped block
 /// stays stopped.
-fn describe_block(held: HeldBlock, previous: Option<&HeldBlock>) -> HeldBlock {
+fn describe_block(held: HeldBlock, previous: &HeldBlock) -> HeldBlock {
     let is_unknown = held.detection == Detection::Unknown;
-    let described = previous.map_or(held, |previous| HeldBlock {
+    let described = HeldBlock {
         detection: match previous.detection {
             Detection::Clear if is_unknown => Detection::Clear,
             _ => held.detection,
@@ -163,8 +160,8 @@ fn describe_block(held: HeldBlock, previous: Option<&HeldBlock>) -> HeldBlock {
         is_stopped: held.is_stopped || previous.is_stopped,
         is_on_sight: held.is_on_sight || (previous.is_on_sight && is_unknown),
         ..held
-    });
-    derive_on_sight(described, previous)
+    };
+    derive_on_sight(described, Some(previous))
 }
 
 impl Permission {
@@ -177,7 +174,6 @@ impl Permission {
     /// The retained blocks are adjacent, even if the path is disconnected.
     pub(crate) fn restrict_to_path(&mut self) {
         let (path, blocks) = (&self.path, &mut self.relied_blocks);
-        (self.known_blocks).retain(|held| path.iter().any(|&it| is_same_link(it, held.segment)));
         let Some(rear_index) = path.first().and_then(|&it| find_index(blocks, it)) else {
             return blocks.clear();
         };
@@ -195,16 +191,10 @@ impl Permission {
         }
     }
 
-    /// Makes each block's last known state a stop, until the reply to a request replaces it.
-    pub(crate) fn invalidate_known_blocks(&mut self) {
-        (self.known_blocks.iter_mut()).for_each(|held| held.is_stopped = true);
-    }
-
-    /// Forgets everything but the path and the last known restrictions.
+    /// Forgets everything but the path.
     pub(crate) fn discard_replies(&mut self) {
         *self = Self {
             path: std::mem::take(&mut self.path),
-            known_blocks: std::mem::take(&mut self.known_blocks),
             ..Self::default()
         };
     }
@@ -342,10 +332,6 @@ impl Permission {
             update_block(&reply, index, find_block(&self.relied_blocks, held.segment))
         });
         self.relied_blocks = blocks.collect();
-        self.known_blocks = Vec::from_iter(self.relied_blocks.iter().map(|&held| HeldBlock {
-            is_stopped: held.is_stopped || self.has_lapsed(validity.sent_us, held.segment),
-            ..held
-        }));
         // A refusal lists the earlier path, which may run the other way.
         self.restrict_to_path();
         self.reply = Some(reply);
@@ -362,9 +348,7 @@ impl Permission {
                 update_block(reply, index, Some(previous)),
             ))
         };
-        let (relied, known) = (self.relied_blocks.iter(), self.known_blocks.iter());
-        self.relied_blocks = relied.map_while(find_restricted).collect();
-        self.known_blocks = known.filter_map(find_restricted).collect();
+        self.relied_blocks = (self.relied_blocks.iter().map_while(find_restricted)).collect();
         for (index, held) in reply.authority.iter().enumerate() {
             let is_unchanged =
                 held.detection == Detection::Clear || is_unconfirmed_clear(reply, index);
@@ -387,15 +371,12 @@ impl Permission {
 
     /// Adopts the certified `reply` to an open, which adds no block to `relied_blocks`.
     pub(crate) fn adopt_description(&mut self, reply: TrainReply) {
-        let update_known =
-            |&held: &HeldBlock| describe_block(held, find_block(&self.known_blocks, held.segment));
-        self.known_blocks = reply.authority.iter().map(update_known).collect();
         let update_relied = |relied: &HeldBlock| {
             let held = *find_block(&reply.authority, relied.segment)?;
             Some(match held.segment == relied.segment {
-                true => describe_block(held, Some(relied)),
+                true => describe_block(held, relied),
                 // A reversal whose answer was lost has executed, so the limit is the other direction's.
-                false => restrict_block(relied, describe_block(held, Some(relied))),
+                false => restrict_block(relied, describe_block(held, relied)),
             })
         };
         match self.relied_blocks.iter().map(update_relied).collect() {
@@ -427,12 +408,9 @@ impl Permission {
             && !self.is_stopped()
             && !self.has_lapsed(now, segment);
         let barrier = self.find_unconfirmed(segment).and_then(|it| it.barrier);
-        let has_segment = |held: &&HeldBlock| held.segment == segment;
-        let relied = (self.relied_blocks.iter().find(has_segment)).filter(|_| is_valid);
-        let held = *relied.or_else(|| self.known_blocks.iter().find(has_segment))?;
-        Some(AreaPermission {
+        let held = *(self.relied_blocks.iter()).find(|held| held.segment == segment)?;
+        is_valid.then(|| AreaPermission {
             held,
-            is_current: relied.is_some(),
             is_passable: !held.is_stopped
                 && self.is_enterable(&held)
                 && !barrier.is_some_and(is_ahead),
@@ -449,7 +427,7 @@ impl Permission {
         let find_permission = |index: usize, front_index: usize| {
             let segment = *self.path.get(index).filter(|_| index < blocks.len())?;
             let is_ahead = |segment| find_block(&blocks[front_index + 1..], segment).is_some();
-            (self.find_block_permission(now, segment, is_ahead)).filter(|it| it.is_current)
+            self.find_block_permission(now, segment, is_ahead)
         };
         let occupied_indexes = occupied_segments.iter().map(|&it| find_index(blocks, it));
         find_permitted_range(occupied_indexes, find_permission).map_or(&[], |it| &blocks[it.1])

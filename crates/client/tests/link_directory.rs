@@ -8,8 +8,7 @@ use std::process::Command;
 
 use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 use support::*;
-use vumara_authority::HeldBlock;
-use vumara_client::{LinkStore, SessionId, WriteBarrier};
+use vumara_client::LinkStore;
 use vumara_protocol::DeviceId;
 
 #[test]
@@ -55,49 +54,4 @@ fn a_stop_file_that_cannot_be_examined_counts_as_a_stop() {
     let mut store = LinkStore::open(directory.path(), &mut mock.client).unwrap();
     assert!(store.has_stop(&mock.client, DeviceId(1)));
     assert!(!store.has_stop(&mock.client, DeviceId(2)));
-}
-
-#[test]
-fn stored_blocks_are_restored_unless_they_are_damaged_or_replaced() {
-    let (directory, mut mock) = (tempfile::tempdir().unwrap(), MockCluster::new());
-    let path = (directory.path()).join(format!("{}-1.blocks", mock.cluster.id));
-    let mut restart = |blocks: &[HeldBlock]| {
-        let mut store = LinkStore::open(directory.path(), &mut mock.client).unwrap();
-        let restored = store.load_blocks(&mock.client, DeviceId(1));
-        (store.save_blocks(&mock.client, DeviceId(1), blocks.to_vec())).unwrap();
-        restored
-    };
-    let mut blocks = create_grant(&[0, 2]).authority;
-    (blocks[0].speed_limit_kmh, blocks[1].is_stopped) = (Some(30), true);
-    assert_eq!(restart(&blocks), []);
-    assert_eq!(restart(&blocks), blocks);
-    let mut bytes = fs::read(&path).unwrap();
-    let stop_index = bytes.len() - 2;
-    bytes[stop_index] = 0;
-    fs::write(&path, bytes).unwrap();
-    assert_eq!(restart(&[]), []);
-    assert!(!path.exists());
-}
-
-#[test]
-fn session_is_stored_only_after_the_blocks_of_another_store() {
-    let mut mock = MockCluster::new();
-    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let mut stores =
-        [0, 1].map(|it| LinkStore::open(directories[it].path(), &mut mock.client).unwrap());
-    let (client, train, session) = (&mock.client, DeviceId(1), SessionId::default());
-    let [first_path, second_path] =
-        [0, 1].map(|it| (directories[it].path()).join(format!("{}-1.session", mock.cluster.id)));
-    // The first writer cannot replace this directory, and then blocks on its warning.
-    fs::create_dir(first_path).unwrap();
-    let lock = std::io::stderr().lock();
-    stores[0].save_session(client, train, session).unwrap();
-    (stores[0].save_blocks(client, train, create_grant(&[0]).authority)).unwrap();
-    let barrier = WriteBarrier::new(&stores).unwrap();
-    stores[1].queue_barrier(client, barrier).unwrap();
-    stores[1].save_session(client, train, session).unwrap();
-    std::thread::sleep(std::time::Duration::from_millis(300));
-    let was_stored = second_path.exists();
-    drop((lock, stores));
-    assert_eq!((was_stored, second_path.exists()), (false, true));
 }

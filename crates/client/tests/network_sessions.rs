@@ -1,4 +1,4 @@
-//! A network train's sessions, and what a takeover does to its last known blocks.
+//! A network train's sessions, and what a takeover does to its deregistration.
 
 #[path = "support/network.rs"]
 mod network;
@@ -67,33 +67,36 @@ fn refuse_input(mock: &mut MockCluster, input: &vumara_protocol::Input, session:
     mock.send_answer(&[4, 5, 6], &answer);
 }
 
-/// A train has its rear in the dead area 0. Returns how many blocks it is permitted once `reopen` has
-/// brought it to an open in area 1, and that area has answered the open and a request.
-fn count_permitted_blocks(reopen: impl FnOnce(&mut MockNetwork, NetworkTrainHandle)) -> usize {
+#[test]
+fn block_under_the_rear_needs_an_unlapsed_permission() {
     let mut network = MockNetwork::new();
     let group = network.client.add_group();
     let keys = [0, 1].map(|area| (AreaId(area), derive_keys(ROSTER.sensor_count, 0)));
     let train = (network.client.add_train(network.now, group, keys.into())).unwrap();
+    let path = [(0, 2), (1, 0)].map(|it| NetworkSegment::from((AreaId(it.0), SegmentId(it.1))));
     for (area, segment) in [(0, 2), (1, 0)] {
         network.drive_area(area, |mock| {
             mock.state_session(0);
             mock.answer_last_input(&create_description(&[segment]));
         });
     }
-    let path = [(0, 2), (1, 0)].map(|it| NetworkSegment::from((AreaId(it.0), SegmentId(it.1))));
     let request = NetworkRequest::Move {
         path: path.into(),
         marks: 0b10,
     };
     (network.client.send_request(network.now, train, &request)).unwrap();
-    reopen(&mut network, train);
-    network.drive_area(1, |mock| mock.answer_last_input(&create_description(&[0])));
-    network.now += 3_000 * MS;
-    (network.client.send_request(network.now, train, &request)).unwrap();
+    network.drive_area(0, |mock| mock.answer_last_input(&create_grant(&[2])));
+    // Area 0 answers no further request.
     network.drive_area(1, |mock| mock.answer_last_input(&create_grant(&[0])));
-    let count_blocks = |it| (network.client.get_permitted_blocks(network.now, train, it)).len();
-    assert_eq!(count_blocks(&path[1..]), 1, "the front is permitted");
-    count_blocks(&path)
+    for silence_ms in (3_000..=24_000).step_by(3_000) {
+        network.now += 3_000 * MS;
+        (network.client.send_request(network.now, train, &request)).unwrap();
+        network.drive_area(1, |mock| mock.answer_last_input(&create_grant(&[0])));
+        let count_blocks = |it| (network.client.get_permitted_blocks(network.now, train, it)).len();
+        assert_eq!(count_blocks(&path[1..]), 1, "the front is permitted");
+        let expected = if silence_ms < 20_000 { 2 } else { 0 };
+        assert_eq!(count_blocks(&path), expected, "silence_ms={silence_ms}");
+    }
 }
 
 /// Lets area 1 answer the opens under the keys of `generation` with each of `sessions`.
@@ -114,37 +117,6 @@ fn replace_keys(
             refuse_input(mock, &open, session)
         });
     }
-}
-
-#[test]
-fn block_under_the_rear_permits_nothing_after_a_takeover_that_a_probe_shows() {
-    let permitted_count = count_permitted_blocks(|network, train| {
-        network.drive_area(1, |mock| {
-            mock.run_for(6_000 * MS);
-            let is_probe = |it: &&vumara_protocol::Input| it.header.session == u32::MAX;
-            let probe = mock.inputs[6].iter().rfind(is_probe).unwrap().clone();
-            refuse_input(mock, &probe, 2);
-        });
-        replace_keys(network, train, 1, &[0]);
-    });
-    assert_eq!(permitted_count, 0);
-}
-
-#[test]
-fn block_under_the_rear_outlasts_new_keys_only_without_a_takeover() {
-    // A second answer with session 0 refuses the continuation.
-    let cases: [(u16, &[u32], usize); 6] = [
-        (0, &[1], 2),
-        (1, &[0], 2),
-        (8, &[0], 2),
-        (0, &[2], 0),
-        (1, &[1], 0),
-        (1, &[0, 0], 0),
-    ];
-    let counts = cases.map(|(generation, sessions, _)| {
-        count_permitted_blocks(|network, train| replace_keys(network, train, generation, sessions))
-    });
-    assert_eq!(counts, cases.map(|it| it.2));
 }
 
 /// Returns whether area 1 gets its pending deregistration under new keys, whose opens show `sessions`

@@ -11,11 +11,9 @@ use crate::{Planner, SILENCE_TIMEOUT_US};
 /// What one area's replies and lifetime allow in a block, by rules 11 and 12.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AreaPermission {
-    /// The block's last known limits, with `is_on_sight` as the train must obey it.
+    /// The block's limits, with `is_on_sight` as the train must obey it.
     pub held: HeldBlock,
-    /// Whether the train relies on the block, and the area's lifetime has not lapsed.
-    pub is_current: bool,
-    /// Whether a train that is not in the block yet may enter it, if it `is_current`.
+    /// Whether a train that is not in the block yet may enter it.
     pub is_passable: bool,
 }
 
@@ -33,7 +31,8 @@ pub struct PermittedBlock {
 ///
 /// `occupied_indexes` has the index of each segment that the train is on, or `None` for one that is
 /// not in the path. `find_permission` takes an index and that of the front. It returns `None`
-/// beyond the path, and unless a certificate has listed the segment in the path's direction.
+/// beyond the path, and unless the segment has an unlapsed permission in the path's direction. The rear
+/// needs one like the front: an area that no longer answers may have stopped the train.
 pub fn find_permitted_range(
     occupied_indexes: impl Iterator<Item = Option<usize>> + Clone,
     find_permission: impl Fn(usize, usize) -> Option<AreaPermission>,
@@ -43,12 +42,10 @@ pub fn find_permitted_range(
     let front_index = occupied_indexes.clone().max()??;
     let may_move_in = |index| {
         occupied_indexes.clone().any(|it| it == Some(index))
-            && find_permission(index, front_index)
-                .is_some_and(|it| !it.held.is_stopped && (it.is_current || index < front_index))
+            && find_permission(index, front_index).is_some_and(|it| !it.held.is_stopped)
     };
-    let may_enter = |&index: &usize| {
-        find_permission(index, front_index).is_some_and(|it| it.is_current && it.is_passable)
-    };
+    let may_enter =
+        |&index: &usize| find_permission(index, front_index).is_some_and(|it| it.is_passable);
     (rear_index..=front_index).all(may_move_in).then(|| {
         let end = front_index + 1 + (front_index + 1..).take_while(may_enter).count();
         (front_index, rear_index..end)
@@ -61,14 +58,12 @@ impl Planner {
     ///
     /// `occupied_segments` are all that any part of the train is on, in either direction.
     /// `find_permission` takes a segment and the path beyond the train's front. It returns `None`
-    /// unless the client of that area knows the segment as held in this direction. `has_current_layout`
-    /// tells whether the planner has the newest layout that the client knows of in an area.
+    /// unless that area's permission covers the segment in this direction, and has not lapsed.
     pub fn get_permitted_blocks(
         &self,
         now_us: u64,
         occupied_segments: &[NetworkSegment],
         find_permission: impl Fn(NetworkSegment, &[NetworkSegment]) -> Option<AreaPermission>,
-        has_current_layout: impl Fn(AreaId) -> bool,
     ) -> Vec<PermittedBlock> {
         // An area that is only slower than the first may be about to show a stop.
         let is_starting = self.areas.iter().any(|state| !state.has_answered)
@@ -82,30 +77,10 @@ impl Planner {
                 it.area == occupied.area && is_same_link(it.segment, occupied.segment)
             })
         };
-        // After a reversal, only the line speed of a block differs from its last known state.
-        let find_reversed_permission = |NetworkSegment { area, segment }| {
-            let layout = &self.layouts[area.index()];
-            let known = find_permission((area, layout.segment_reverse(segment)).into(), &[])?.held;
-            let limits_kmh = [
-                known.speed_limit_kmh,
-                layout.segment_line_speed_kmh(segment),
-            ];
-            let speed_limit_kmh = limits_kmh.into_iter().flatten().min();
-            has_current_layout(area).then_some(AreaPermission {
-                held: HeldBlock {
-                    segment,
-                    speed_limit_kmh,
-                    ..known
-                },
-                is_current: false,
-                is_passable: false,
-            })
-        };
         let find_permission = |index: usize, front_index: usize| {
             let segment = *path.get(index)?;
             let provisional_segments = &self.get_area(segment.area).provisional_segments;
             find_permission(segment, &path[front_index + 1..])
-                .or_else(|| find_reversed_permission(segment))
                 .filter(|_| !contains_link(provisional_segments, segment.segment))
         };
         let Some((front_index, mut range)) =

@@ -42,8 +42,7 @@ fn is_same_link(first: SegmentId, second: SegmentId) -> bool {
 /// Where a permitted block is, relative to the train's front.
 #[derive(Clone, Copy, PartialEq)]
 enum Position {
-    Behind,
-    Front,
+    Occupied,
     Ahead,
 }
 
@@ -74,7 +73,7 @@ impl Exchange {
             Err("a later request has released it")
         } else if reply.stop_order.is_some() || (held.is_stopped && !is_old_proof) {
             Err("a stop applies")
-        } else if position != Position::Behind && self.accepted_us < Some(earliest_us) {
+        } else if self.accepted_us < Some(earliest_us) {
             Err("its permission lifetime has ended")
         } else if position == Position::Ahead && !is_enterable && !held.is_on_sight {
             Err("it is not clear")
@@ -182,10 +181,9 @@ impl PermissionMonitor {
             return Some("it is permitted to move, but not on its front's segment".to_owned());
         };
         permitted.iter().enumerate().find_map(|(index, segment)| {
-            let position = match index.cmp(&front_index) {
-                std::cmp::Ordering::Less => Position::Behind,
-                std::cmp::Ordering::Equal => Position::Front,
-                std::cmp::Ordering::Greater => Position::Ahead,
+            let position = match index > front_index {
+                true => Position::Ahead,
+                false => Position::Occupied,
             };
             let lifetime_us = self.lifetimes_ms[segment.area.index()] * 1000;
             let exchange = exchanges.and_then(|it| it.areas.get(&segment.area));

@@ -415,7 +415,7 @@ impl Report<'_> {
                     None => "until its permission lapses".to_owned(),
                 };
                 let exception = match self.has_neighbours {
-                    true => ", or without limit once its front is in another area",
+                    true => ", or without limit once it has left this area",
                     false => "",
                 };
                 format!("ordered: a train without contact may go on {limit}{exception}")

@@ -6,6 +6,7 @@ use std::time::Duration;
 use vumara_client::{NetworkRequest, NetworkTrainClient};
 use vumara_layout::AreaId;
 
+use crate::console::Console;
 use crate::network::{LIFETIME, RunningNetwork, create_line};
 use crate::support::{TIMEOUT, wait_until};
 use crate::train::{Train, run_to_ends};
@@ -55,6 +56,9 @@ fn train_that_leaves_a_dead_area_keeps_running_and_releases_later() {
     let mut train = Train::register(&network, 0, 2, 0..=3, u64::MAX);
     train.wait_for_permission_end(Some(3));
     network.kill_area(0);
+    // Its rear is still in the dead area.
+    train.wait_for_permission_end(None);
+    train.set_position(&network, 1..2);
     train.assert_permission_limit(Some(3), LIFETIME);
     train.route = network.build_path(0..=4);
     train.wait_for_permission_end(Some(4));
@@ -63,6 +67,52 @@ fn train_that_leaves_a_dead_area_keeps_running_and_releases_later() {
     run_to_ends(&network, std::slice::from_mut(&mut train));
     network.start_area(0);
     train.wait_for_holdings(&network, &[0, 1]);
+}
+
+/// The procedure of `docs/areas.md`, for a train that draws forward and for one that sets back.
+#[test]
+fn dispatchers_move_a_train_that_stands_across_the_border_of_a_dead_area() {
+    for is_reversing in [false, true] {
+        let (dead_area, live_area) = (u32::from(is_reversing), u32::from(!is_reversing));
+        let mut network = RunningNetwork::start(&create_line(&[0, 0, 1, 1]), 1);
+        let mut train = Train::register(&network, 0, 2, 1..=3, u64::MAX);
+        network.kill_area(dead_area);
+        train.wait_for_permission_end(None);
+
+        // It obtains the track for the movement without the dead area.
+        let (boundaries, blocks) = match is_reversing {
+            true => ([3, 2, 1, 0], "B1 B0"),
+            false => ([1, 2, 3, 4], "B2 B3"),
+        };
+        train.route = network.build_path(boundaries);
+        wait_until("the train holds its path in the live area", || {
+            assert_eq!(train.run_cycle(), None);
+            let mut held = train.client.get_planner().iter_held_segments();
+            held.any(|it| it == train.route[2])
+        });
+        let consoles = [0, 1].map(|index| Console(&network, live_area, index));
+        let text = consoles[0].run_text(&format!("show-train 0 --area area-{live_area}"), 0);
+        assert!(blocks.split(' ').all(|it| text.contains(it)), "{text}");
+        let passage = format!("permit-passage 0 --speed-kmh 10 {blocks} --area area-{live_area}");
+        consoles[0].run_text(&passage, 4);
+        consoles[1].run_text(&passage, 0);
+
+        // No order of the live area stands in for the dead one's permission.
+        train.assert_permission_limit(None, Duration::from_secs(1));
+        train.set_position(&network, 1..3);
+        wait_until("the train is permitted at the passage's speed", || {
+            train.run_cycle();
+            let blocks = train.client.get_permitted_path(&train.route[1..]);
+            let terms = blocks
+                .iter()
+                .map(|it| (it.held.speed_limit_kmh, it.held.is_on_sight));
+            terms.eq([(Some(10), true); 2])
+        });
+        network.start_area(dead_area);
+        let mut expected = [2, 2];
+        expected[dead_area as usize] = 0;
+        train.wait_for_holdings(&network, &expected);
+    }
 }
 
 #[test]

@@ -60,12 +60,12 @@ fn check_outdated_rear(is_registering: bool) {
 }
 
 #[test]
-fn registration_relies_on_no_stored_block() {
+fn registration_waits_for_a_dead_area_under_the_rear() {
     check_outdated_rear(true);
 }
 
 #[test]
-fn stored_block_permits_nothing_after_a_session_of_another_process() {
+fn train_waits_for_a_dead_area_under_its_rear_after_a_session_of_another_process() {
     check_outdated_rear(false);
 }
 
@@ -125,35 +125,4 @@ fn deregistration_whose_deletion_is_lost_spares_the_next_journey() {
         !client.get_planner().is_deregistering(AreaId(1))
     });
     assert_eq!(network.count_held_blocks(0), [0, 1]);
-}
-
-#[test]
-fn registration_is_sent_only_after_the_stored_blocks_are_invalid() {
-    let network = RunningNetwork::start(&create_line(&[0, 1]), 1);
-    let path = Train::register(&network, 0, 2, 0..=2, u64::MAX).route;
-    let service = &network.config.services[0];
-    let device = network.read_train_keys(0)[&AreaId(0)].device;
-    let get_path = |extension| {
-        (service.link_directory).join(format!("{}-{device}.{extension}", service.cluster.id))
-    };
-    let old_content = fs::read(get_path("blocks")).unwrap();
-    // The writer of area 0 cannot replace this directory, and then blocks on its warning.
-    fs::remove_file(get_path("session")).unwrap();
-    fs::create_dir(get_path("session")).unwrap();
-    let (sender, receiver) = std::sync::mpsc::channel();
-    let stall = std::thread::spawn(move || {
-        #[expect(clippy::disallowed_methods, reason = "it prints nothing")]
-        let _lock = std::io::stderr().lock();
-        receiver.recv().unwrap();
-        std::thread::sleep(Duration::from_secs(1));
-    });
-    let keys = network.read_train_keys(0);
-    let mut client = NetworkTrainClient::connect(&network.config, keys, TIMEOUT).unwrap();
-    client.wait_for_session(AreaId(0), TIMEOUT).unwrap();
-    client.run_for(Duration::from_millis(300)).unwrap();
-    sender.send(()).unwrap();
-    _ = client.send_request(&NetworkRequest::Register { path }, Duration::ZERO);
-    let content = fs::read(get_path("blocks")).ok();
-    stall.join().unwrap();
-    assert_ne!(content, Some(old_content));
 }

@@ -105,7 +105,7 @@ fn guest_stops_a_train_that_approaches_its_area() {
 }
 
 #[test]
-fn block_under_the_rear_keeps_its_stop_and_limit_through_a_restart_beside_a_dead_area() {
+fn train_that_restarts_with_its_rear_in_a_dead_area_waits_for_that_area() {
     let mut network = RunningNetwork::start(&create_line(&[0, 0, 1, 1, 1]), 1);
     let mut train = Train::register(&network, 0, 2, 1..=5, u64::MAX);
     let impose = |id, restriction| Command::Impose {
@@ -147,6 +147,8 @@ fn block_under_the_rear_keeps_its_stop_and_limit_through_a_restart_beside_a_dead
     wait_for_rear(&mut train, false);
     network.kill_area(0);
     train = train.restart_after_exit(&network);
+    train.assert_permission_limit(None, Duration::from_secs(3));
+    network.start_area(0);
     train.wait_for_permission_end(Some(4));
     let blocks = (train.client).get_permitted_path(&train.route[..2]);
     assert_eq!(blocks[0].held.speed_limit_kmh, Some(speed_kmh));

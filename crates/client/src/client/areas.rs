@@ -1,6 +1,6 @@
 //! What a [`crate::NetworkClient`] needs of each area's client.
 
-use vumara_authority::{Encoding, HeldBlock, Request, SegmentId};
+use vumara_authority::{Encoding, Request, SegmentId};
 use vumara_crossing::AreaPermission;
 use vumara_protocol::DeviceId;
 
@@ -26,10 +26,6 @@ impl Client {
 
     pub(crate) fn is_train_fenced(&self, train: TrainHandle) -> bool {
         self.trains[train.0 as usize].session.is_fenced()
-    }
-
-    pub(crate) fn is_train_taken_over(&self, train: TrainHandle) -> bool {
-        self.trains[train.0 as usize].session.is_taken_over
     }
 
     /// Returns whether an answer has shown a fenced device since the last call.
@@ -119,32 +115,6 @@ impl Client {
         is_ahead: impl Fn(SegmentId) -> bool,
     ) -> Option<AreaPermission> {
         (self.trains[train.0 as usize].permission).find_block_permission(now, segment, is_ahead)
-    }
-
-    /// Returns whether `layout_digest` is that of the newest configuration that the client knows of.
-    pub(crate) fn has_current_layout(&self, layout_digest: &[u8; 32]) -> bool {
-        match self.get_link() {
-            Some(link) => link.amendment.layout_digest.0 == *layout_digest,
-            None => (self.cluster.inheritance.iter()).all(|it| it.link_digests.is_empty()),
-        }
-    }
-
-    /// Returns the last known state of each block that `train` holds.
-    pub(crate) fn get_known_blocks(&self, train: TrainHandle) -> &[HeldBlock] {
-        &self.trains[train.0 as usize].permission.known_blocks
-    }
-
-    /// Adopts what an earlier process of `train` last knew, unless the cluster has answered.
-    pub(crate) fn restore_blocks(&mut self, train: TrainHandle, blocks: Vec<HeldBlock>) {
-        let permission = &mut self.trains[train.0 as usize].permission;
-        if permission.reply.is_none() {
-            permission.known_blocks = blocks;
-        }
-    }
-
-    /// Keeps the last known states of the blocks of `train` from permitting it anything.
-    pub(crate) fn invalidate_known_blocks(&mut self, train: TrainHandle) {
-        (self.trains[train.0 as usize].permission).invalidate_known_blocks();
     }
 
     /// Makes the client look for a later epoch while all its groups are suspended. A train can hold

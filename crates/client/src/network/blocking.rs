@@ -19,7 +19,7 @@ use crate::blocking::{
 use crate::position::{list_occupied_segments, may_hide_overrun, may_hide_rear};
 use crate::{
     Certified, Event, LinkStore, Micros, ReplicaStatus, SessionStatus, Ticket, Transport,
-    WriteBarrier, read_monotonic_us,
+    read_monotonic_us,
 };
 
 /// What the areas answered during one call. It is no permission to move.
@@ -83,7 +83,6 @@ impl NetworkTrainClient {
             let listed_device =
                 class.and_then(|it| area_client.get_cluster().roster.get_device_id(it));
             if let Some(device) = devices.get(&area).copied().or(listed_device) {
-                let blocks = store.load_blocks(area_client, device);
                 let session = store.load_session(area_client, device);
                 let is_deregistering = store.has_deregistration(area_client, device);
                 if store.has_stop(area_client, device) {
@@ -92,7 +91,6 @@ impl NetworkTrainClient {
                 if is_deregistering {
                     client.restore_deregistration(train, area);
                 }
-                client.restore_blocks(train, area, blocks);
                 client.restore_session(train, area, session);
             }
         }
@@ -140,9 +138,8 @@ impl NetworkTrainClient {
 
     fn run_once(&mut self, deadline: Micros) -> Result<(), NetworkClientError> {
         self.transport.run_once(&mut self.client, deadline)?;
-        let (mut is_answered, mut opened_areas) = (false, Vec::new());
+        let mut opened_areas = Vec::new();
         while let Some(event) = self.client.poll_event() {
-            is_answered |= matches!(event.event, Event::Answered { .. });
             if let Event::Answered { certificate, .. } = &event.event
                 && certificate.answer.outcome == Outcome::SessionOpened
             {
@@ -163,16 +160,9 @@ impl NetworkTrainClient {
                 (self.replies).insert(event.area, Certified { reply, certificate });
             }
         }
-        if is_answered {
-            self.save_blocks()?;
-        }
         for area in self.client.get_network().area_ids() {
             let client = self.client.get_area_client(area);
             warn_of_missing_keys(client, &mut self.has_warned_of_key[area.index()]);
-            if opened_areas.contains(&area) {
-                let barrier = WriteBarrier::new(&self.link_stores)?;
-                self.link_stores[area.index()].queue_barrier(client, barrier)?;
-            }
             let store = &mut self.link_stores[area.index()];
             store.save_links(client)?;
             let Some(&device) = self.devices.get(&area) else {
@@ -188,15 +178,6 @@ impl NetworkTrainClient {
             if opened_areas.contains(&area) {
                 store.save_session(client, device, session)?;
             }
-        }
-        Ok(())
-    }
-
-    fn save_blocks(&mut self) -> Result<(), NetworkClientError> {
-        for (&area, &device) in &self.devices {
-            let blocks = self.client.list_blocks_to_store(self.train, area);
-            let client = self.client.get_area_client(area);
-            self.link_stores[area.index()].save_blocks(client, device, blocks)?;
         }
         Ok(())
     }
@@ -248,11 +229,6 @@ impl NetworkTrainClient {
         }
         let tickets = (self.client).send_request(read_monotonic_us(), self.train, request)?;
         self.tickets = BTreeMap::from_iter(tickets);
-        if is_registration {
-            // The transport has not sent it yet. No later process may find the last journey's blocks.
-            self.save_blocks()?;
-            WriteBarrier::new(&self.link_stores)?.wait();
-        }
         self.path_areas = path_areas;
         self.replies.clear();
         self.run_once(0)?;

@@ -12,7 +12,7 @@ mod train;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
-use vumara_authority::{Detection, Encoding, HeldBlock, TrainReply};
+use vumara_authority::{Encoding, TrainReply};
 use vumara_crossing::{PermittedBlock, Planner};
 use vumara_layout::{AreaId, Network, NetworkBlock, NetworkSegment};
 use vumara_protocol::{DeviceClass, DeviceKeys, Outcome, REPLICA_COUNT, ReplicaMask};
@@ -194,7 +194,7 @@ impl NetworkClient {
     }
 
     /// Like [`Self::restore_stop`], for [`crate::LinkStore::load_session`] in every area. It lets the first
-    /// open tell whether the restored blocks and deregistration may be of an earlier journey.
+    /// open tell whether the restored deregistration may be of an earlier journey.
     pub fn restore_session(&mut self, train: NetworkTrainHandle, area: AreaId, session: SessionId) {
         let train = &mut self.trains[train.0 as usize];
         train.last_sessions[area.index()].get_or_insert(session);
@@ -207,42 +207,10 @@ impl NetworkClient {
         self.get_train(train).last_sessions[area.index()].unwrap_or_default()
     }
 
-    /// Adopts what an earlier process last knew of the blocks of `train` in `area`, until that area
-    /// answers. Call it after [`Self::add_train`] with [`crate::LinkStore::load_blocks`]. Without it, a
-    /// train that starts with its rear in a dead area has no permission.
-    pub fn restore_blocks(
-        &mut self,
-        train: NetworkTrainHandle,
-        area: AreaId,
-        blocks: Vec<HeldBlock>,
-    ) {
-        if let Some(handle) = self.get_train(train).find_handle(area) {
-            self.get_area_client_mut(area)
-                .restore_blocks(handle, blocks);
-        }
-    }
-
-    /// Returns what a later process must restore of the blocks of `train` in `area`, which is nothing
-    /// while its path lies in that area alone. Pass it to [`crate::LinkStore::save_blocks`] for every area
-    /// after each [`Event::Answered`], which a fenced process no longer gets, and after a registration.
-    /// A [`crate::WriteBarrier`] must then precede the registration's transmission, and the storing of a session.
-    pub fn list_blocks_to_store(&self, train: NetworkTrainHandle, area: AreaId) -> Vec<HeldBlock> {
-        let (train, client) = (self.get_train(train), self.get_area_client(area));
-        let path = train.planner.get_path();
-        let may_cross = path.is_empty() || path.iter().any(|it| it.area != area);
-        let handle = train.find_handle(area).filter(|_| may_cross);
-        let blocks = handle.map_or(&[][..], |it| client.get_known_blocks(it));
-        Vec::from_iter(blocks.iter().map(|&held| HeldBlock {
-            detection: Detection::Unknown,
-            ..held
-        }))
-    }
-
     /// Calls [`Client::restart_train`] in every area, and discards the plan of `train`. It keeps what
     /// a new process would restore.
     pub fn restart_train(&mut self, now: Micros, train: NetworkTrainHandle) {
         let mut planner = Planner::new(self.network.areas());
-        let mut stored_blocks = Vec::new();
         for area in self.network.area_ids() {
             if self.get_planner(train).find_stop_to_store(area) == Some(true) {
                 planner.restore_stop(area);
@@ -250,12 +218,8 @@ impl NetworkClient {
             if self.get_planner(train).is_deregistering(area) {
                 planner.restore_deregistration(area);
             }
-            stored_blocks.push((area, self.list_blocks_to_store(train, area)));
         }
         self.trains[train.0 as usize].restart(now, planner, &mut self.areas);
-        for (area, blocks) in stored_blocks {
-            self.restore_blocks(train, area, blocks);
-        }
     }
 
     /// Calls [`Client::replace_keys`] in `area`, or gives the train its first keys there.
@@ -389,11 +353,7 @@ impl NetworkClient {
         let train = &mut self.trains[handle.0 as usize];
         train.record_request(now, &mut self.areas);
         let requests = match request {
-            NetworkRequest::Register { path } => {
-                // A removal may have ended the journey in an area that the train cannot reach.
-                train.invalidate_known_blocks(&mut self.areas, |_| true);
-                train.planner.plan_registration(now, path)
-            }
+            NetworkRequest::Register { path } => train.planner.plan_registration(now, path),
             NetworkRequest::Move { path, marks } => train.planner.plan_move(now, path, *marks),
         };
         train.send_requests(now, requests, &mut self.areas);
@@ -428,10 +388,7 @@ impl NetworkClient {
                 is_ahead,
             )
         };
-        (train.planner).get_permitted_blocks(now, occupied_segments, find_permission, |area| {
-            (self.get_area_client(area))
-                .has_current_layout(&self.network.area_layout(area).digest())
-        })
+        (train.planner).get_permitted_blocks(now, occupied_segments, find_permission)
     }
 
     /// Returns the metres from the front of `train` to the exit of the last of
@@ -525,13 +482,12 @@ impl NetworkClient {
                         (Outcome::Executed | Outcome::SessionOpened, Ok(reply)) => {
                             train.late_opens.record_reply(now, area);
                             if answer.outcome == Outcome::SessionOpened {
-                                train.record_session(area, answer.session, &reply, &mut self.areas);
+                                train.record_session(area, answer.session, &self.areas);
                                 train.defer_first_opens(&mut self.areas);
                             }
                             train.handle_reply(now, area, &reply, &mut self.areas)
                         }
                         (Outcome::SessionMismatch, _) => {
-                            train.check_takeover(area, &mut self.areas);
                             train.schedule_open(now, area, answer.session, &mut self.areas);
                             self.deferring_trains.insert(handle);
                             Vec::new()

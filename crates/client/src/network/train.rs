@@ -95,37 +95,9 @@ impl NetworkTrain {
         }
     }
 
-    /// Keeps the last known states in the areas that `is_affected` selects from permitting anything.
-    pub(super) fn invalidate_known_blocks(
-        &self,
-        areas: &mut [AreaClient],
-        is_affected: impl Fn(AreaId) -> bool,
-    ) {
-        for (area, AreaClient { client, .. }) in (0..).map(AreaId).zip(areas) {
-            if let Some(handle) = self.find_handle(area).filter(|_| is_affected(area)) {
-                client.invalidate_known_blocks(handle);
-            }
-        }
-    }
-
-    /// Acts on a `SessionMismatch` of `area` that shows a takeover. The other process may have begun
-    /// another journey.
-    pub(super) fn check_takeover(&mut self, area: AreaId, areas: &mut [AreaClient]) {
-        let client = &areas[area.index()].client;
-        if (self.find_handle(area)).is_some_and(|it| client.is_train_taken_over(it)) {
-            self.invalidate_known_blocks(areas, |_| true);
-        }
-    }
-
     /// Ties restored state to its journey, which has not changed if the session `number`, which
-    /// `area` has opened with `reply`, directly follows the stored one. Must precede the planning.
-    pub(super) fn record_session(
-        &mut self,
-        area: AreaId,
-        number: u32,
-        reply: &TrainReply,
-        areas: &mut [AreaClient],
-    ) {
+    /// `area` has opened, directly follows the stored one. Must precede the planning.
+    pub(super) fn record_session(&mut self, area: AreaId, number: u32, areas: &[AreaClient]) {
         let (client, Some(handle)) = (&areas[area.index()].client, self.find_handle(area)) else {
             return;
         };
@@ -138,8 +110,6 @@ impl NetworkTrain {
         let number = number.saturating_sub(1);
         if stored == (SessionId { number, ..opened }) {
             self.planner.confirm_deregistration(area);
-        } else if !reply.authority.is_empty() {
-            self.invalidate_known_blocks(areas, |it| !self.has_opened[it.index()]);
         }
     }
 
@@ -170,7 +140,6 @@ impl NetworkTrain {
         let is_fenced = (0..).map(AreaId).zip(&*areas).any(|(area, it)| {
             (self.find_handle(area)).is_some_and(|handle| it.client.is_train_fenced(handle))
         });
-        self.invalidate_known_blocks(areas, |_| is_fenced);
         for (area, AreaClient { client, .. }) in (0..).map(AreaId).zip(areas) {
             if let Some(handle) = self.find_handle(area).filter(|_| is_fenced) {
                 client.fence_first_open(now, handle);

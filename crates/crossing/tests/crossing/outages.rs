@@ -28,7 +28,6 @@ fn count_permitted_after_rear_stop(is_link_lost: bool) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "the stop under the rear has not ended the permission")]
 fn stop_under_the_rear_ends_the_permission_after_the_link_is_lost() {
     assert_eq!(count_permitted_after_rear_stop(false), 0);
     assert_eq!(
@@ -38,20 +37,26 @@ fn stop_under_the_rear_ends_the_permission_after_the_link_is_lost() {
     );
 }
 
-/// Reverses the train into area 0, and returns the number of permitted blocks.
-fn count_permitted_after_reversal(is_area_dead: bool) -> usize {
+#[test]
+fn train_across_the_border_of_a_dead_area_brakes_after_its_lifetime() {
     let mut world = start_train_across_border();
-    world.areas[1].dead_until_ms = if is_area_dead { u64::MAX } else { 0 };
-    for _ in 0..LIFETIME_MS / 1_000 {
-        run_move(&mut world, 0, [3, 2, 1], [3, 2, 1, 0], u64::MAX);
-    }
-    world.list_permitted_segments(0).len()
+    world.areas[0].dead_until_ms = u64::MAX;
+    let counts = (0..LIFETIME_MS / 2_000).map(|_| run_move(&mut world, 0, 1..=3, 1..=4, u64::MAX));
+    assert_eq!(Vec::from_iter(counts), [3, 3, 3, 3, 3, 3, 3, 3, 0, 0]);
+    world.restart_train(0);
+    assert_eq!(run_move(&mut world, 0, 1..=3, 1..=4, u64::MAX), 0);
+    world.areas[0].dead_until_ms = 0;
+    assert_eq!(run_move(&mut world, 0, 1..=3, 1..=4, u64::MAX), 3);
 }
 
 #[test]
-fn train_reverses_out_of_a_dead_area() {
-    assert_eq!(count_permitted_after_reversal(false), 3);
-    assert_eq!(count_permitted_after_reversal(true), 3);
+fn train_reverses_across_a_border_only_if_both_areas_answer() {
+    for (dead_until_ms, expected) in [(0, 3), (u64::MAX, 0)] {
+        let mut world = start_train_across_border();
+        world.areas[1].dead_until_ms = dead_until_ms;
+        let permitted_count = run_move(&mut world, 0, [3, 2, 1], [3, 2, 1, 0], u64::MAX);
+        assert_eq!(permitted_count, expected);
+    }
 }
 
 #[test]

@@ -116,12 +116,13 @@ fn train_that_has_left_a_dead_area_keeps_running_and_releases_later() {
     let mut world = start_line(&[0, 0, 1, 1, 1]);
     assert_eq!(run_move(&mut world, 0, 0..=1, 0..=3, u64::MAX), 3);
     world.areas[0].dead_until_ms = u64::MAX;
+    assert_eq!(run_move(&mut world, 0, 1..=3, 1..=4, u64::MAX), 3);
     for _ in 0..LIFETIME_MS / 1_000 {
-        assert_eq!(run_move(&mut world, 0, 1..=3, 1..=4, u64::MAX), 3);
+        assert_eq!(run_move(&mut world, 0, 2..=3, 2..=4, u64::MAX), 2);
     }
     world.restart_train(0);
-    run_move(&mut world, 0, 1..=3, 1..=5, u64::MAX);
-    assert_eq!(world.list_permitted_segments(0), world.build_path(1..=5));
+    run_move(&mut world, 0, 2..=3, 2..=5, u64::MAX);
+    assert_eq!(world.list_permitted_segments(0), world.build_path(2..=5));
     assert_eq!(run_move(&mut world, 0, 3..=4, 3..=5, u64::MAX), 2);
     world.areas[0].dead_until_ms = 0;
     world.run_steps(2);

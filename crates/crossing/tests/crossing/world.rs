@@ -41,8 +41,6 @@ pub struct Session {
     last_request: Option<Request>,
     is_notified: bool,
     pub reply: Option<TrainReply>,
-    /// Those of the last reply to an earlier process.
-    stored_blocks: Vec<HeldBlock>,
     lapses_at_ms: u64,
 }
 
@@ -172,9 +170,6 @@ impl World {
         let new = self.create_train();
         let old = std::mem::replace(&mut self.trains[train], new);
         self.trains[train].occupied = old.occupied;
-        for (session, old) in self.trains[train].sessions.iter_mut().zip(old.sessions) {
-            session.stored_blocks = old.reply.map_or(old.stored_blocks, |it| it.authority);
-        }
     }
 
     /// Returns the path through `boundaries`.
@@ -311,14 +306,12 @@ impl World {
         let train = &self.trains[train];
         let find_permission = |segment: NetworkSegment, _: &[NetworkSegment]| {
             let session = &train.sessions[segment.area.index()];
-            let blocks =
-                (session.reply.as_ref()).map_or(&session.stored_blocks, |it| &it.authority);
+            let blocks = &session.reply.as_ref()?.authority;
             let held = *(blocks.iter()).find(|it| it.segment == segment.segment)?;
             let is_requested = (session.last_request.iter().flat_map(Request::get_path))
                 .any(|&it| it == segment.segment);
-            Some(AreaPermission {
+            (is_requested && self.time_ms < session.lapses_at_ms).then_some(AreaPermission {
                 held,
-                is_current: is_requested && self.time_ms < session.lapses_at_ms,
                 is_passable: held.detection == Detection::Clear && !held.is_stopped,
             })
         };
@@ -326,7 +319,6 @@ impl World {
             1000 * self.time_ms,
             &train.occupied,
             find_permission,
-            |_| true,
         );
         (blocks.iter().map(|it| (it.area, it.held.segment).into())).collect()
     }

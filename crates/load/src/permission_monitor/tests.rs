@@ -162,10 +162,11 @@ fn answer_to_a_superseded_request_does_not_restore_a_released_block() {
 }
 
 #[test]
-fn only_an_area_behind_the_front_may_lapse() {
+fn only_an_area_that_the_train_has_left_may_lapse() {
     let (mut line, lapse_us) = (Line::new(), SENT_US + LIFETIME_MS * 1000);
     line.exchange(EAST, lapse_us, |_| {});
     assert_eq!(line.find_defect(lapse_us, 1, &[1, 2, 3]), "");
     assert!((line.find_defect(lapse_us + 1, 1, &[1, 2, 3])).contains("lifetime"));
-    assert_eq!(line.find_defect(lapse_us + 1, 2, &[1, 2, 3]), "");
+    assert!((line.find_defect(lapse_us + 1, 2, &[1, 2, 3])).contains("lifetime"));
+    assert_eq!(line.find_defect(lapse_us + 1, 2, &[2, 3]), "");
 }

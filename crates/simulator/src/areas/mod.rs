@@ -380,8 +380,6 @@ impl Railway {
                 }
                 Event::Answered { .. } if event.train.is_some() => {
                     let DeviceProcess { client, files, .. } = &mut self.processes[index];
-                    let list_blocks = |it| (it, client.list_blocks_to_store(train::HANDLE, it));
-                    files.blocks = self.network.area_ids().map(list_blocks).collect();
                     (files.sessions).insert(area, client.get_last_session(train::HANDLE, area));
                     let reply = client.get_train_reply(train::HANDLE, area);
                     tracing::debug!(time_us = self.now, train = index, ?area, ?reply);

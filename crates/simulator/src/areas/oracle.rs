@@ -46,10 +46,7 @@ impl Railway {
 
     fn check_stops(&mut self, index: usize, positions: &[u32]) {
         let process = &self.processes[index];
-        // An area behind the front can lapse, or begin an epoch, before the train knows of its stop.
-        let front = self.trains[index].get_front();
-        let ahead = positions.iter().skip_while(|it| **it != front);
-        let mut stopped = ahead.clone().find(|position| {
+        let mut stopped = positions.iter().find(|position| {
             let area = get_area(**position);
             process.get_epoch(area) > 0 && !self.areas[area.index()].is_lifting
         });
@@ -62,8 +59,8 @@ impl Railway {
             let parameters = process.client.get_area_client(stop.area).get_parameters();
             let has_lapsed =
                 self.now > stop.imposed_at + parameters.permission_lifetime_ms * MILLISECOND;
-            stopped = (stopped.or(positions.first().filter(|_| stop.has_applied))).or(ahead
-                .clone()
+            stopped = (stopped.or(positions.first().filter(|_| stop.has_applied))).or(positions
+                .iter()
                 .find(|it| has_lapsed && get_area(**it) == stop.area));
         }
         if let Some(position) = stopped {

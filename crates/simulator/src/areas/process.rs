@@ -7,7 +7,6 @@ use crate::{CLIENT_COUNT, Micros, Random};
 use rand::RngExt;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
-use vumara_authority::HeldBlock;
 use vumara_client::{
     Action, Client, ConnectionError, ConnectionId, Endpoint, NetworkClient, SessionId,
 };
@@ -19,7 +18,6 @@ use vumara_protocol::{DeviceClass, DeviceKeys, SignedStatement};
 pub(super) struct StoredFiles {
     pub(super) manifests: BTreeMap<AreaId, Vec<SignedStatement>>,
     pub(super) stops: BTreeSet<AreaId>,
-    pub(super) blocks: BTreeMap<AreaId, Vec<HeldBlock>>,
     pub(super) sessions: BTreeMap<AreaId, SessionId>,
     /// The application restores no session.
     pub(super) omits_sessions: bool,

@@ -66,9 +66,6 @@ impl Train {
         (client.add_train(now, group, keys)).expect("the keys are the train's");
         (process.records.iter_mut()).for_each(|it| it.add_wait(now, AREA_HANDLE, Ticket::OPEN));
         (process.files.stops.iter()).for_each(|area| client.restore_stop(HANDLE, *area));
-        for (&area, blocks) in &process.files.blocks {
-            client.restore_blocks(HANDLE, area, blocks.clone());
-        }
         if process.files.omits_sessions {
             return;
         }

@@ -123,8 +123,6 @@ impl NetworkDispatcherClient {
     }
 
     /// Imposes `create_restriction` of each area's part of `blocks`, of which an area takes up to 4,096.
-    ///
-    /// A train whose front has left an area, and that has no contact with it, misses that area's part.
     pub fn restrict_blocks(
         &mut self,
         id: RestrictionId,

@@ -1,0 +1,20 @@
+# Changed tests of the clients
+
+## Every block under a train needs an unlapsed permission
+
+These asserted that a block behind the front is permitted on its last known state, or tested the files that held that state. [The bug](../bugs/bug-stop-misses-rear-in-silent-area.md) says why both are gone.
+Each new form permits less than the old one.
+
+| Test | Old form | New form or replacement |
+|---|---|---|
+| `crossing`: `stop_under_the_rear_ends_the_permission_after_the_link_is_lost` | Expected failure | Passes |
+| `crossing`: `outages.rs`, a train beside a dead area | Its rear needs no answer. | `train_across_the_border_of_a_dead_area_brakes_after_its_lifetime` |
+| `crossing`: `train_reverses_out_of_a_dead_area`; Python: `test_train_reverses_out_of_a_dead_area_with_the_line_speed_of_a_current_layout` | Permitted with a derived limit | `train_reverses_across_a_border_only_if_both_areas_answer`, `test_reversal_across_a_border_needs_the_answers_of_both_areas` |
+| `crossing`: `scripts.rs`, `world.rs`; Python: `permission_model.py`, `test_crossing.py`, `test_network.py`; `cli`: `train_that_leaves_a_dead_area_keeps_running_and_releases_later` | A lapsed rear is permitted. | Nothing is permitted until the rear has left. |
+| `cli`: `block_under_the_rear_keeps_its_stop_and_limit_through_a_restart_beside_a_dead_area` | Permitted from the file | `train_that_restarts_with_its_rear_in_a_dead_area_waits_for_that_area` |
+| `client`: `block_under_the_rear_permits_nothing_after_a_takeover_that_a_probe_shows`, `block_under_the_rear_outlasts_new_keys_only_without_a_takeover`; the latter in Python too | A lapsed rear is permitted unless there was a takeover. | `block_under_the_rear_needs_an_unlapsed_permission` in both: it never is. |
+| Python: `test_train_that_restarts_with_new_keys_leaves_a_dead_area` | Expected failure: it should be permitted. | Deleted. The wait is now required of every train. |
+| Python: `test_stored_block_under_the_rear_permits_only_its_own_journey` | Waits in 2 of 3 cases | `test_new_process_waits_for_a_dead_area_under_its_rear`: in all 3 |
+| `cli`: `registration_relies_on_no_stored_block`, `stored_block_permits_nothing_after_a_session_of_another_process` | | Only renamed |
+| `client`: `stored_blocks_are_restored_unless_they_are_damaged_or_replaced`, `session_is_stored_only_after_the_blocks_of_another_store`; `cli`: `registration_is_sent_only_after_the_stored_blocks_are_invalid`; Python: `test_crash_at_any_time_leaves_no_usable_block_of_an_earlier_journey`, `test_damage_or_a_failed_write_leaves_no_stored_blocks` | The format and write order of `.blocks` | Deleted with that file |
+| `load`: `only_an_area_behind_the_front_may_lapse`; the simulator's check of stops | Exempt the rear | Include it |
