@@ -23,6 +23,7 @@ from .flow import Copies, RoundTrips, compute_backoff_ms, compute_report_share, 
 from .heights import CertifiedHeights
 from .keys import parse_key_response, unwrap_key
 from .link_store import LinkWriter, load_stored_links
+from .owner_process import OwnerProcess
 from .sensor import Sensor
 from .statements import follow_statement
 from .train import Train
@@ -66,6 +67,8 @@ def _get_due_ms(sent: PendingInput) -> int:
 class Client:
     """One set of 7 connections, which only its methods serve. It is not thread-safe.
 
+    In a forked process, it and its devices raise `ForkedProcessError`, and it can only be closed.
+
     Every poll and wait follows notifications, with up to 8 repetitions of a device at once and then
     10 a second. A wait does not include a train's repetitions. The answer to a superseded request
     can shrink the permission, but leaves `Train.reply` unchanged.
@@ -82,7 +85,8 @@ class Client:
         self.cluster = cluster = load_stored_links(cluster)
         self._link_writer = LinkWriter(cluster)
         self._keys = keys
-        self._clock = clock
+        self._owner = OwnerProcess()
+        self._clock = self._owner.guard_clock(clock)
         self._heights = CertifiedHeights(cluster)
         self._devices: dict[int, Device] = {}
         self._session_wait_budget_s = SESSION_WAIT_BUDGET_S
@@ -115,12 +119,16 @@ class Client:
         self.disconnect()
         if self._owns_selector:
             self._selector.close()
-        self._link_writer.close()
+        if self._owner.is_current:
+            self._link_writer.close()
 
     def disconnect(self) -> None:
         """Close all connections until the next poll. Sessions stay open."""
         for connection in self._connections:
-            connection.close()
+            if self._owner.is_current:
+                connection.close()
+            else:
+                connection.close_inherited_sockets()
 
     @property
     def is_epoch_stored(self) -> bool:

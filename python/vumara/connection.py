@@ -446,6 +446,11 @@ class Connection:
         for closed in self._list_sockets():
             self._discard_socket(closed, self.last_error)
 
+    def close_inherited_sockets(self) -> None:
+        """Close a forked process's descriptors. Unregistering them would affect the parent too."""
+        for inherited in self._list_sockets():
+            inherited.close()
+
     def _get_round_trip_ms(self) -> int:
         round_trips = self._round_trips
         return max(round_trips.round_trip_ms, round_trips.get_sample_ms(self.replica))

@@ -443,6 +443,8 @@ class Device(ABC):
 
     def _submit_input(self, payload: bytes) -> None:
         """Supersede the pending input, at once or as soon as the session is open."""
+        # It raises in a forked process, also for an input that would wait for the session.
+        self._clock()
         self._check_payload(payload)
         self._payload, self._is_deferred = payload, True
         self._send_deferred()

@@ -18,6 +18,10 @@ class EncodingError(VumaraError):
     """A value does not fit its type, or bytes are not a valid encoding."""
 
 
+class ForkedProcessError(VumaraError):
+    """A client is used in another process than the one that has created it. Nothing was sent."""
+
+
 class KeysRevokedError(VumaraError):
     """Three replicas certified that the key generation of a device is not the current one."""
 

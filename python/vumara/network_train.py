@@ -23,6 +23,7 @@ from .link_store import (
 )
 from .movement import MAX_PATH_LENGTH, TrainReply
 from .network import Area, Network, NetworkSegment
+from .owner_process import OwnerProcess
 from .train import collect_marks
 
 EPOCH_CHECK_INTERVAL_MS = 60_000
@@ -109,7 +110,7 @@ class NetworkTrain:
         for each in network.areas:
             if each.layout_error:
                 raise ConfigError(f"area {each.name!r} has no current layout: {each.layout_error}")
-        self.network, self._clock = network, clock
+        self.network, self._clock = network, OwnerProcess().guard_clock(clock)
         with contextlib.ExitStack() as stack:
             self._selector = stack.enter_context(selectors.DefaultSelector())
             self._clients = [

@@ -20,6 +20,7 @@ mod heights;
 mod link_store;
 mod monitor;
 mod network;
+mod owner_process;
 mod permission;
 mod position;
 mod rate_limit;

@@ -27,6 +27,7 @@ use vumara_config::{
 use vumara_protocol::{DeviceId, SignedStatement, StatementError};
 
 use crate::Client;
+use crate::owner_process::OwnerProcess;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -67,6 +68,7 @@ enum PendingWrite {
 
 /// The directory of one [`Client`]'s links and manifests. Dropping it waits for the last write.
 pub struct LinkStore {
+    owner: OwnerProcess,
     directory: PathBuf,
     /// How many of the client's statements the directory has, or the writer was given.
     saved_statement_count: usize,
@@ -104,6 +106,7 @@ impl LinkStore {
     fn load(directory: &Path, client: &mut Client) -> (Self, Result<(), ConfigError>) {
         let result = load_statements(directory, client);
         let mut store = Self {
+            owner: OwnerProcess::current(),
             directory: directory.to_owned(),
             saved_statement_count: client.get_statements().len(),
             saved_number: client.get_cluster().configuration_number,
@@ -240,6 +243,7 @@ impl LinkStore {
     }
 
     fn queue_write(&mut self, client: &Client, write: PendingWrite) -> io::Result<()> {
+        self.owner.check_current()?;
         let (sender, _) = match &mut self.writer {
             Some(writer) => writer,
             None => {
@@ -293,7 +297,10 @@ fn load_statements(directory: &Path, client: &mut Client) -> Result<(), ConfigEr
 
 impl Drop for LinkStore {
     fn drop(&mut self) {
-        if let Some((sender, thread)) = self.writer.take() {
+        if !self.owner.is_current() {
+            // The thread does not exist in a forked process, and may have held the channel's lock.
+            std::mem::forget(self.writer.take());
+        } else if let Some((sender, thread)) = self.writer.take() {
             drop(sender);
             _ = thread.join();
         }

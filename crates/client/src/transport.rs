@@ -15,6 +15,7 @@ use rustix::time::{
 };
 use vumara_protocol::REPLICA_COUNT;
 
+use crate::owner_process::OwnerProcess;
 use crate::{Action, ConnectionError, ConnectionId, Endpoint, Micros};
 
 const TIMER_TOKEN: Token = Token(usize::MAX);
@@ -46,6 +47,7 @@ struct Socket {
 
 /// Non-blocking sockets and a timer with microsecond resolution.
 pub struct Transport {
+    owner: OwnerProcess,
     addresses: [SocketAddr; REPLICA_COUNT],
     connector: Box<dyn Fn(SocketAddr) -> io::Result<TcpStream> + Send + Sync>,
     poll: Poll,
@@ -69,6 +71,7 @@ impl Transport {
         poll.registry()
             .register(&mut source, TIMER_TOKEN, Interest::READABLE)?;
         Ok(Self {
+            owner: OwnerProcess::current(),
             addresses,
             connector: Box::new(TcpStream::connect),
             poll,
@@ -93,8 +96,9 @@ impl Transport {
     }
 
     /// Writes pending output, waits for a socket or a deadline, and then runs one iteration of
-    /// `endpoint`. Returns at the latest at `deadline`, a value of [`read_monotonic_us`].
+    /// `endpoint`. Returns at the latest at `deadline`, a value of [`read_monotonic_us`]. Fails in a forked process.
     pub fn run_once(&mut self, endpoint: &mut impl Endpoint, deadline: Micros) -> io::Result<()> {
+        self.owner.check_current()?;
         self.perform_actions(endpoint);
         self.wait_for_events(
             endpoint
@@ -177,7 +181,9 @@ impl Transport {
                 }
                 Action::Flush(connection) => self.write_output(endpoint, connection),
                 Action::Close(connection) => {
-                    if find_socket(&mut self.sockets, connection).is_some() {
+                    if let Some(socket) = find_socket(&mut self.sockets, connection) {
+                        // A forked process may keep the socket open, and so registered under this token.
+                        _ = self.poll.registry().deregister(&mut socket.stream);
                         self.sockets[connection.slot_index()] = None;
                     }
                 }

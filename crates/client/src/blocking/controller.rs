@@ -104,6 +104,7 @@ impl ControllerClient {
 
     /// Calls [`Client::replace_keys`](crate::Client::replace_keys) for the controller that `keys` belong to.
     pub fn replace_keys(&mut self, keys: DeviceKeys) -> Result<(), ClientError> {
+        self.driver.client.owner.check_current()?;
         let index = (self
             .controllers
             .iter()
@@ -123,6 +124,7 @@ impl ControllerClient {
         duration: Duration,
         switches: &mut impl SwitchDriver,
     ) -> Result<(), ClientError> {
+        self.driver.client.owner.check_current()?;
         let deadline = compute_deadline(duration);
         loop {
             if read_monotonic_us() >= self.next_read_us {

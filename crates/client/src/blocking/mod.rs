@@ -112,7 +112,7 @@ pub enum ClientError {
     /// cannot report in the epoch that they have adopted.
     #[error(transparent)]
     LinkDirectory(#[from] ConfigError),
-    /// The operating system refused a poll or a timer.
+    /// The operating system refused a poll or a timer, or the client is used in a forked process.
     #[error("the transport failed: {0}")]
     Io(#[from] io::Error),
 }

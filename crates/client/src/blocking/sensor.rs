@@ -99,6 +99,7 @@ impl SensorClient {
     /// A `Clear` from before the first session makes the block `Unknown`, unless the sensor has never
     /// had a session. After the wait for it, set it again or call [`Self::run_for`].
     pub fn set_state(&mut self, block: BlockId, state: SensorState) -> Result<(), ClientError> {
+        self.driver.client.owner.check_current()?;
         let (now, interval_us) = (read_monotonic_us(), self.get_report_interval_us());
         let client = &mut self.driver.client;
         let &(device, sensor) =
@@ -124,6 +125,7 @@ impl SensorClient {
     /// Calls [`Client::replace_keys`](crate::Client::replace_keys) for the sensor that `keys` belong to. Its next state counts
     /// as a change.
     pub fn replace_keys(&mut self, keys: DeviceKeys) -> Result<(), ClientError> {
+        self.driver.client.owner.check_current()?;
         let device = keys.device;
         let block = find_block(&self.driver.client, device);
         let &(_, sensor) =
@@ -149,6 +151,7 @@ impl SensorClient {
     /// consecutive waits of over `report_max_age_ms` / 8 in all, [`Self::run_for`] repeats none for
     /// one interval either.
     pub fn wait_until_acknowledged(&mut self, timeout: Duration) -> Result<(), ClientError> {
+        self.driver.client.owner.check_current()?;
         let started_us = read_monotonic_us();
         let result = self.wait_for_changes(timeout);
         let limit_us = self.driver.client.get_heights().observation_lifetime_us;
@@ -224,6 +227,7 @@ impl SensorClient {
     /// the call asserts that every state holds until it returns. It awaits no acknowledgement, so it
     /// also succeeds during an outage and for a fenced sensor.
     pub fn run_for(&mut self, duration: Duration) -> Result<(), ClientError> {
+        self.driver.client.owner.check_current()?;
         let deadline = compute_deadline(duration);
         self.schedule.reset_waited_time();
         while let Some(sensor) = self.outdated_clears.pop_first() {

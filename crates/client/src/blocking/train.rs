@@ -79,6 +79,7 @@ impl TrainClient {
 
     /// Calls [`Client::replace_keys`](crate::Client::replace_keys). The next request completes it.
     pub fn replace_keys(&mut self, keys: DeviceKeys) -> Result<(), ClientError> {
+        self.driver.client.owner.check_current()?;
         let device = DeviceHandle::Train(self.train);
         Ok((self.driver.client).replace_keys(read_monotonic_us(), device, keys)?)
     }

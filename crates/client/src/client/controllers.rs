@@ -55,6 +55,7 @@ impl Client {
         now: Micros,
         controller: ControllerHandle,
     ) -> Option<SwitchCommand> {
+        self.owner.check_current().ok()?;
         self.controllers[controller.0 as usize].take_command(now, &mut self.outbox)
     }
 

@@ -23,6 +23,7 @@ use crate::controller::Controller;
 use crate::device_table::DeviceTable;
 use crate::distance::compute_distance_m;
 use crate::heights::CertifiedHeights;
+use crate::owner_process::OwnerProcess;
 use crate::sensor::{self, Sensor};
 use crate::session::{Outbox, ProbeBudget};
 use crate::signed_device::SignedDevice;
@@ -86,6 +87,7 @@ mod traffic;
 /// application must drain [`Self::poll_event`].
 ///
 /// Equal seeds and calls give equal outputs. Methods panic on a handle or group of another client.
+/// In a forked process, it hands out no permission and no switch command.
 ///
 /// A *group* is 7 connections, for one device or tens of thousands. The groups of a client share
 /// heights, verified signatures and connection pacing. With 8 or more devices, inputs share frames,
@@ -111,6 +113,7 @@ mod traffic;
 /// - A device's first input to a replica whose key was replaced, or to any after a recovery, takes
 ///   one more round trip.
 pub struct Client {
+    pub(crate) owner: OwnerProcess,
     cluster: Arc<Cluster>,
     /// The adopted statements of the recovery keys, oldest first.
     statements: Vec<SignedStatement>,
@@ -148,6 +151,7 @@ impl Client {
         let mut connections = Connections::new(&cluster, nonce_seed);
         connections.set_report_rate(cluster.roster.sensor_count, parameters.report_interval_ms);
         Self {
+            owner: OwnerProcess::current(),
             checker: SignatureChecker::new(cluster.clone()),
             cluster,
             statements: Vec::new(),
@@ -527,6 +531,9 @@ impl Client {
         train: TrainHandle,
         occupied_segments: &[SegmentId],
     ) -> &[HeldBlock] {
+        if !self.owner.is_current() {
+            return &[];
+        }
         (self.trains[train.0 as usize].permission).get_permitted_blocks(now, occupied_segments)
     }
 

@@ -188,6 +188,7 @@ impl NetworkTrainClient {
         area: AreaId,
         timeout: Duration,
     ) -> Result<(), NetworkClientError> {
+        self.client.owner.check_current()?;
         if area.index() >= self.link_stores.len() {
             return Err(NetworkClientError::UnknownArea(area));
         }
@@ -314,6 +315,7 @@ impl NetworkTrainClient {
         area: AreaId,
         keys: DeviceKeys,
     ) -> Result<(), NetworkClientError> {
+        self.client.owner.check_current()?;
         let device = keys.device;
         (self.client).replace_keys(read_monotonic_us(), self.train, area, keys)?;
         self.devices.insert(area, device);

@@ -28,6 +28,7 @@ pub use self::request::{NetworkClientError, NetworkRequest};
 use self::train::{AreaSession, NetworkTrain};
 use crate::blocking::check_session;
 use crate::distance::compute_distance_m;
+use crate::owner_process::OwnerProcess;
 use crate::position::is_facing_path;
 use crate::{
     Client, ClientError, DeviceHandle, Event, GroupId, Micros, SessionId, SessionStatus, Ticket,
@@ -78,6 +79,7 @@ struct AreaClient {
 ///
 /// Equal calls give equal outputs. Methods panic on a handle, group or area of another client.
 pub struct NetworkClient {
+    owner: OwnerProcess,
     network: Network,
     /// By [`AreaId`].
     areas: Vec<AreaClient>,
@@ -111,6 +113,7 @@ impl NetworkClient {
             }
         };
         Self {
+            owner: OwnerProcess::current(),
             network,
             areas: clients.into_iter().map(create_area).collect(),
             trains: Vec::new(),
@@ -371,7 +374,8 @@ impl NetworkClient {
         occupied_segments: &[NetworkSegment],
     ) -> Vec<PermittedBlock> {
         let train = self.get_train(train);
-        if !is_facing_path(train.planner.get_path(), occupied_segments) {
+        if !self.owner.is_current() || !is_facing_path(train.planner.get_path(), occupied_segments)
+        {
             return Vec::new();
         }
         let find_permission = |segment: NetworkSegment, path_ahead: &[NetworkSegment]| {
