@@ -54,7 +54,7 @@ fn list_seeds() -> Vec<Vec<u8>> {
     let settings = "[consensus]\nmin_hop_bound_us = 5000\n[devices]\nthread_count = 2\n[dial_addresses]\n3 = \"127.0.0.1:1\"\n";
     let identity = fixture::create_identity(ReplicaId::new(2).unwrap());
     let [first, second] = [None, Some(Default::default())]
-        .map(|digest| TickStatement::sign(&identity, 1, Claim::Echo([digest; _])));
+        .map(|digest| TickStatement::sign(&identity, 1, Claim::from_digests([digest; _])));
     let signature = first.signature;
     let proof = serde_json::to_string(&EquivocationProof { first, second }).unwrap();
     let (_, executed, _) = fixture::execute_rounds().remove(2);

@@ -454,9 +454,12 @@ fn only_conflicting_votes_of_one_replica_are_a_proof() {
         signer,
     };
     let verify_proof = |tick| {
-        let first = TickStatement::sign(&identity, 0, Claim::Echo([None; 7]));
-        let second =
-            TickStatement::sign(&identity, tick, Claim::Echo([Some(Digest::default()); 7]));
+        let first = TickStatement::sign(&identity, 0, Claim::from_digests([None; 7]));
+        let second = TickStatement::sign(
+            &identity,
+            tick,
+            Claim::from_digests([Some(Digest::default()); 7]),
+        );
         fs::write(
             cluster.directory.0.join("proof.json"),
             serde_json::json!({"first": first, "second": second}).to_string(),

@@ -22,6 +22,9 @@ pub struct Settings {
     pub idle_tick_interval_us: Micros,
     /// The hop bound on links without delay. It should exceed the scheduling delays of correct replicas.
     pub min_hop_bound_us: Micros,
+    /// Δ: the longest time from a correct replica's decision to send a vote until another has handled it,
+    /// including clock skew. The longest wait follows from it. All replicas should have the same value.
+    pub max_hop_ms: u64,
     /// A checkpoint follows the first period that ends in each such interval of batch time, and
     /// comes after 4,096 ticks at the latest, or sooner under load. Sets state it, and the median counts.
     pub checkpoint_interval_ms: u64,
@@ -43,6 +46,7 @@ impl Default for Settings {
             tick_interval_us: 8 * MILLISECOND,
             idle_tick_interval_us: MAX_TICK_INTERVAL,
             min_hop_bound_us: 5 * MILLISECOND,
+            max_hop_ms: 160,
             checkpoint_interval_ms: 8_000,
             serving_bytes_per_s: 32 << 20,
             report_sharing_device_count: 200_000,
@@ -75,6 +79,7 @@ impl Settings {
                 self.min_hop_bound_us,
                 MILLISECOND..=MAX_HOP_BOUND,
             ),
+            ("max_hop_ms", self.max_hop_ms, 20..=200),
             (
                 "checkpoint_interval_ms",
                 self.checkpoint_interval_ms,

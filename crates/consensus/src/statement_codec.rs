@@ -4,13 +4,16 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
 use std::sync::Arc;
-use vumara_protocol::{Ballot, Claim, Digest, REPLICA_COUNT, ReplicaMask, TickStatement};
+use vumara_protocol::{
+    Ballot, Claim, Digest, EchoEntry, REPLICA_COUNT, ReplicaMask, TickStatement,
+};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum EncodedDigest {
     Absent,
     New(Digest),
     Repeated,
+    Pending,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -30,11 +33,12 @@ impl LastDigests {
         match *claim {
             Claim::Echo(digests) => {
                 EncodedClaim::Echo(std::array::from_fn(|index| match digests[index] {
-                    None => EncodedDigest::Absent,
-                    Some(digest) if self.0[index].replace(digest) == Some(digest) => {
+                    EchoEntry::Absent => EncodedDigest::Absent,
+                    EchoEntry::Pending => EncodedDigest::Pending,
+                    EchoEntry::Set(digest) if self.0[index].replace(digest) == Some(digest) => {
                         EncodedDigest::Repeated
                     }
-                    Some(digest) => EncodedDigest::New(digest),
+                    EchoEntry::Set(digest) => EncodedDigest::New(digest),
                 }))
             }
             Claim::Abstain => EncodedClaim::Abstain,
@@ -49,13 +53,14 @@ impl LastDigests {
             EncodedClaim::Abstain => return Some(Claim::Abstain),
             EncodedClaim::Votes(ballot, yes, no) => return Some(Claim::Votes { ballot, yes, no }),
         };
-        let mut digests = [None; REPLICA_COUNT];
+        let mut digests = [EchoEntry::Absent; REPLICA_COUNT];
         for (index, encoded) in encoded_digests.into_iter().enumerate() {
             digests[index] = match encoded {
-                EncodedDigest::Absent => None,
+                EncodedDigest::Absent => EchoEntry::Absent,
+                EncodedDigest::Pending => EchoEntry::Pending,
                 EncodedDigest::New(digest) if self.0[index] == Some(digest) => return None,
-                EncodedDigest::New(digest) => Some(*self.0[index].insert(digest)),
-                EncodedDigest::Repeated => Some(self.0[index]?),
+                EncodedDigest::New(digest) => EchoEntry::Set(*self.0[index].insert(digest)),
+                EncodedDigest::Repeated => EchoEntry::Set(self.0[index]?),
             };
         }
         Some(Claim::Echo(digests))
@@ -103,9 +108,11 @@ mod tests {
     fn create_message(echo_count: usize) -> Message {
         let identities = create_identities();
         let echoes = (0..echo_count as u8).map(|signer| {
-            let mut digests = std::array::from_fn(|index| Some(Digest([index as u8; 32])));
-            digests[0] = Some(Digest([signer % 2; 32]));
-            digests[1].take_if(|_| signer % 2 == 1);
+            let mut digests =
+                std::array::from_fn(|index| EchoEntry::Set(Digest([index as u8; 32])));
+            digests[0] = EchoEntry::Set(Digest([signer % 2; 32]));
+            digests[1] =
+                [digests[1], EchoEntry::Absent, EchoEntry::Pending][usize::from(signer % 3)];
             Claim::Echo(digests)
         });
         let (ballot, yes, no) = (2, ReplicaMask::ALL, ReplicaMask::default());

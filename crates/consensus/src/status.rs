@@ -75,8 +75,10 @@ pub struct NodeStatus {
     pub transfer_count: u64,
     /// The current time between two ticks.
     pub tick_interval_us: u64,
-    /// The current hop bound Δ.
+    /// The measured hop bound δ.
     pub hop_bound_us: u64,
+    /// The longest hop Δ, from [`crate::Settings::max_hop_ms`].
+    pub max_hop_us: u64,
     /// The ticks since the start that needed a third ballot, because messages were not timely.
     pub split_tick_count: u64,
     /// The inputs that wait to be listed.

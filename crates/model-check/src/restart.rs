@@ -203,7 +203,7 @@ impl RestartModel {
                 answers[0]
                     .record_statement(&create_vote(self.to_real_tick(tick), ReplicaMask::ALL));
             }
-            let echo = Claim::Echo([None; REPLICA_COUNT]);
+            let echo = Claim::from_digests([None; REPLICA_COUNT]);
             answers[0].last_echo = (list_ticks(state.echoes).last())
                 .filter(|_| !self.has_defect(RestartDefect::NoEchoInAnswer))
                 .map(|tick| create_statement(self.to_real_tick(tick), echo));

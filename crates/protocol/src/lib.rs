@@ -70,7 +70,7 @@ pub use signature::{
     Ed25519Verifier, KEY_ACTIVATION_TICKS, PublicKey, Signature, SignatureDomain, SignedMessage,
     Signer, SigningKey, Verifier,
 };
-pub use tick_statement::{Ballot, Claim, EquivocationProof, MAX_BALLOT, TickStatement};
+pub use tick_statement::{Ballot, Claim, EchoEntry, EquivocationProof, MAX_BALLOT, TickStatement};
 pub use upgrade::{
     Release, ScheduledUpgrade, TrialStatement, UpgradeCertificate, UpgradeReport, UpgradeStatement,
     UpgradeVote,

@@ -67,8 +67,12 @@ fn summarize_reports(
 fn create_proof(cluster: &TestCluster, index: usize) -> EquivocationProof {
     let identity = create_identity(cluster, ReplicaId::new(index).unwrap());
     EquivocationProof {
-        first: TickStatement::sign(&identity, 1, Claim::Echo([None; 7])),
-        second: TickStatement::sign(&identity, 1, Claim::Echo([Some(Digest::default()); 7])),
+        first: TickStatement::sign(&identity, 1, Claim::from_digests([None; 7])),
+        second: TickStatement::sign(
+            &identity,
+            1,
+            Claim::from_digests([Some(Digest::default()); 7]),
+        ),
     }
 }
 

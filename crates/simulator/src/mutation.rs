@@ -12,8 +12,8 @@ use vumara_consensus::participation::RecentStatements;
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{
     AGREEMENT_QUORUM, Batch, BatchId, Certificate, CheckpointVote, Claim, DeviceId, Digest,
-    Identity, Input, InputHeader, InputKind, InputList, PackedInputs, ReplicaId, ReplicaMask,
-    Statement, TickStatement, Vote,
+    EchoEntry, Identity, Input, InputHeader, InputKind, InputList, PackedInputs, ReplicaId,
+    ReplicaMask, Statement, TickStatement, Vote,
 };
 
 const MAX_OBSERVED_COUNT: usize = 256;
@@ -83,7 +83,11 @@ fn mutate_claim(claim: &Claim, random: &mut Random) -> Claim {
         Claim::Echo(_) if random.random_ratio(1, 8) => Claim::Abstain,
         Claim::Echo(mut digests) => {
             for owner in draw_mask(random).iter() {
-                digests[owner.index()] = random.random_ratio(1, 4).then_some(Digest([1; 32]));
+                digests[owner.index()] = match random.random_range(0..4) {
+                    0 => EchoEntry::Set(Digest([1; 32])),
+                    1 => EchoEntry::Pending,
+                    _ => EchoEntry::Absent,
+                };
             }
             Claim::Echo(digests)
         }

@@ -243,7 +243,8 @@ fn create_forgery(context: &mut Context<'_>, signature: Signature) -> Message {
         let statements = ReplicaId::all().map(|signer| Arc::new(forge(signer, claim.clone())));
         Message::Statements(statements.collect())
     };
-    let [absent, present] = [None, Some(Digest(digest))].map(|digest| Claim::Echo([digest; _]));
+    let [absent, present] =
+        [None, Some(Digest(digest))].map(|digest| Claim::from_digests([digest; _]));
     match context.random.random_range(0..5) {
         0 => forge_all(absent),
         1 => forge_all(Claim::Votes {

@@ -7,8 +7,8 @@ use vumara_consensus::Micros;
 use vumara_consensus::message::{Heartbeat, Message};
 use vumara_consensus::timing::{MAX_LEAD_TICKS, SILENCE_TIMEOUT, WINDOW_TICKS};
 use vumara_protocol::{
-    Ballot, Claim, Digest, MATCH_QUORUM, MAX_BALLOT, REPLICA_COUNT, ReplicaId, ReplicaMask,
-    TickStatement,
+    Ballot, Claim, Digest, EchoEntry, MATCH_QUORUM, MAX_BALLOT, REPLICA_COUNT, ReplicaId,
+    ReplicaMask, TickStatement,
 };
 
 use super::MILLISECOND;
@@ -109,7 +109,7 @@ impl Obstructor {
         for tick in (self.denied_tick + 1).max(last_tick.saturating_sub(MAX_LEAD_TICKS))..=last_tick
         {
             let votes = [1, 2].map(|ballot| create_votes(ballot, ReplicaMask::ALL, ballot == 2));
-            let echoes = [Claim::Abstain, Claim::Echo([None; REPLICA_COUNT])];
+            let echoes = [Claim::Abstain, Claim::from_digests([None; REPLICA_COUNT])];
             broadcast_claims(context, tick, echoes.into_iter().chain(votes));
             context.record_effect();
             self.denied_tick = tick;
@@ -130,7 +130,7 @@ impl Obstructor {
         );
         let (ballot, is_yes) = match statement.claim {
             Claim::Echo(digests) => {
-                race.digest = race.digest.or(digests[owner.index()]);
+                race.digest = race.digest.or(digests[owner.index()].get_digest());
                 // Beside 4 correct replicas, this completes the 5 echoes that start the timeouts.
                 let abstention = context.knowledge.sign_claim(tick, Claim::Abstain);
                 return context.send_message(ReplicaMask::of(statement.signer), abstention);
@@ -147,7 +147,7 @@ impl Obstructor {
         let mut digests = [None; REPLICA_COUNT];
         digests[owner.index()] = race.digest;
         let late_evidence = match ballot {
-            1 => Claim::Echo(digests),
+            1 => Claim::from_digests(digests),
             _ => create_votes(ballot - 1, owners, false),
         };
         broadcast_claims(
@@ -277,7 +277,7 @@ impl Behaviour for Obstructor {
                     let denied = select_rotated_owners(context, tick);
                     denied
                         .iter()
-                        .for_each(|owner| digests[owner.index()] = None);
+                        .for_each(|owner| digests[owner.index()] = EchoEntry::Absent);
                     let (yes, no) = (denied.complement(), denied);
                     let votes = [
                         Claim::Votes { ballot: 1, yes, no },

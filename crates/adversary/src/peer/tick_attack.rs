@@ -134,7 +134,7 @@ impl TickAttack {
         // The colluders' sets need one hop to arrive.
         let signed_at = context.now + echo_delay.saturating_sub(longest_hop).max(longest_hop);
         self.pending_echoes.insert((signed_at, tick), context.now);
-        let absent = Claim::Echo([None; REPLICA_COUNT]);
+        let absent = Claim::from_digests([None; REPLICA_COUNT]);
         deliver_claim(context, start, duration, strategy.absent_echo, tick, absent);
         let (faulty, none) = (knowledge.list_faulty(), ReplicaMask::default());
         let yes_masks = match strategy.vote_move {
@@ -219,7 +219,7 @@ impl TickAttack {
         let signer = colluder.unwrap_or(&knowledge.identity);
         // This entry counts for nothing, but makes the echo conflict with the absent one.
         digests[signer.replica.index()] = Some(Digest::default());
-        let echo = TickStatement::sign(signer, tick, Claim::Echo(digests));
+        let echo = TickStatement::sign(signer, tick, Claim::from_digests(digests));
         let arrives_at = start + scale_duration(knowledge.hop_bound, strategy.echo.delay_percent);
         let recipients = select_recipients(context, strategy.echo);
         deliver_message(

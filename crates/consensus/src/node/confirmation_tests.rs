@@ -228,7 +228,7 @@ fn is_input_adopted(max_signed_tick: u64) -> bool {
         no: ReplicaMask::default(),
     };
     for identity in &create_identities()[1..6] {
-        let claims = [Claim::Echo(digests), votes.clone()];
+        let claims = [Claim::from_digests(digests), votes.clone()];
         let statements = claims.map(|claim| TickStatement::sign(identity, tick, claim).into());
         node.handle_message(0, identity.replica, Message::Statements(statements.into()));
     }

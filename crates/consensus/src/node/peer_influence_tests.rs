@@ -32,7 +32,7 @@ fn sets_that_a_peer_passes_on_do_not_displace_its_own() {
     let mut digests = [None; REPLICA_COUNT];
     digests[6] = Some(Digest::default());
     let echoes = (create_identities()[1..5].iter())
-        .map(|signer| TickStatement::sign(signer, FIRST_TICK, Claim::Echo(digests)).into())
+        .map(|signer| TickStatement::sign(signer, FIRST_TICK, Claim::from_digests(digests)).into())
         .collect();
     let mut node = start_node(vec![LogRecord::Statements(echoes)]);
     let [passed_set, own_set] = [6, 1].map(|owner| {

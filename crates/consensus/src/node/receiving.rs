@@ -223,7 +223,7 @@ impl Node {
             let (peer, tick) = (&mut self.peers[sender], self.ticks.update_tick(tick));
             if statement.signer == sender && !tick.has_statement(&statement) {
                 peer.record_statement(&statement);
-                if matches!(statement.claim, Claim::Echo(echo) if echo[self.identity.replica.index()].is_some())
+                if matches!(statement.claim, Claim::Echo(echo) if echo[self.identity.replica.index()].get_digest().is_some())
                 {
                     peer.own_set_echoed_at = Some(now);
                 }

@@ -80,6 +80,7 @@ impl Node {
             transfer_count: self.pipeline.transfer_count,
             tick_interval_us: self.clock.get_tick_duration(),
             hop_bound_us: self.clock.hop_bound,
+            max_hop_us: self.clock.get_max_hop(),
             split_tick_count: self.cursors.split_tick_count,
             pending_input_count: self.lister.pool.count_waiting() as u64,
             is_overloaded: self.lister.has_overload_alarm(now),

@@ -36,7 +36,7 @@ fn forge_claim(
 }
 
 fn create_echo(index: u8) -> Claim {
-    Claim::Echo([Some(Digest([index; 32])); REPLICA_COUNT])
+    Claim::from_digests([Some(Digest([index; 32])); REPLICA_COUNT])
 }
 
 /// Returns how many statements about the first tick are verified, and how many are authentic.

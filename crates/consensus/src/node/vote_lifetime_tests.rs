@@ -143,7 +143,7 @@ fn results_of_successive_liars_raise_no_alarm() {
 /// Returns whether the absent echoes of the 6 peers decide `tick`.
 fn is_decided_by_echoes(timing: Timing, tick: u64) -> bool {
     let (mut node, now) = deliver_votes(timing, 6, |liar, _| {
-        let echo = TickStatement::sign(liar, tick, Claim::Echo([None; _]));
+        let echo = TickStatement::sign(liar, tick, Claim::from_digests([None; _]));
         vec![Message::Statements(vec![echo.into()])]
     });
     let _ = node.poll(now);

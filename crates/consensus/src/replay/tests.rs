@@ -39,7 +39,7 @@ impl Log {
             self.records.push(LogRecord::Set(Arc::new(set)));
             Some(digest)
         });
-        self.add_claim(offset, 5, Claim::Echo(digests));
+        self.add_claim(offset, 5, Claim::from_digests(digests));
     }
 
     fn add_decided_tick(&mut self, offset: u64, device: u32) {
@@ -80,7 +80,7 @@ impl Log {
 #[test]
 fn a_tick_without_sets_does_not_end_the_replay() {
     let mut log = Log::create();
-    log.add_claim(1, 3, Claim::Echo([None; 7]));
+    log.add_claim(1, 3, Claim::from_digests([None; 7]));
     log.add_notarized_tick(5, 1);
     assert_eq!(log.recover_ticks(3), (vec![0, 5], None));
 }
@@ -114,7 +114,7 @@ fn fewer_than_3_intact_logs_cannot_vouch_for_a_decided_tick_without_records() {
 #[test]
 fn two_signers_prove_no_later_tick() {
     let mut log = Log::create();
-    log.add_claim(1_000_000_000, 2, Claim::Echo([None; 7]));
+    log.add_claim(1_000_000_000, 2, Claim::from_digests([None; 7]));
     assert_eq!(log.recover_ticks(1), (vec![0], None));
 }
 

@@ -2,7 +2,9 @@
 //! nothing to do, and no rule depends on them.
 
 use crate::agreement::{Decision, Instance};
-use vumara_protocol::{Claim, Digest, REPLICA_COUNT, ReplicaId, ReplicaMask, TickStatement};
+use vumara_protocol::{
+    Claim, Digest, EchoEntry, REPLICA_COUNT, ReplicaId, ReplicaMask, TickStatement,
+};
 
 /// The kind of instance that counts all verified claims.
 pub(super) const ALL_CLAIMS: usize = 0;
@@ -17,7 +19,7 @@ pub(crate) struct Summary {
     /// Those of them that absent echoes have excluded.
     absent_owners: ReplicaMask,
     /// The first echo. This and the following fields also cover unverified and discarded statements.
-    first_echo: Option<[Option<Digest>; REPLICA_COUNT]>,
+    first_echo: Option<[EchoEntry; REPLICA_COUNT]>,
     /// The owners about which two echoes differ.
     pub(crate) disputed_owners: ReplicaMask,
     pub(crate) voters: ReplicaMask,
@@ -72,7 +74,7 @@ impl Summary {
     /// Returns whether an echo may have another value than `digest` for `owner`.
     pub(crate) fn may_differ(&self, owner: ReplicaId, digest: Option<Digest>) -> bool {
         self.disputed_owners.contains(owner)
-            || (self.first_echo.as_ref()).is_some_and(|echo| echo[owner.index()] != digest)
+            || (self.first_echo.as_ref()).is_some_and(|echo| echo[owner.index()] != digest.into())
     }
 
     /// Returns the decided owners with a vote that may be no part of the decision.

@@ -24,7 +24,7 @@ pub(super) fn get_digest(echo: Echo) -> Option<Digest> {
 }
 
 pub(crate) fn record_echoes(instance: &mut Instance, signers: ReplicaMask, echo: Echo) {
-    let claim = Claim::Echo([get_digest(echo); REPLICA_COUNT]);
+    let claim = Claim::from_digests([get_digest(echo); REPLICA_COUNT]);
     (signers.iter()).for_each(|signer| instance.record_claim(signer, &claim));
 }
 

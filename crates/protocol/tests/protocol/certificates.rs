@@ -6,8 +6,8 @@ use vumara_protocol::CertificateError::{
 };
 use vumara_protocol::{
     AnswerCertificate, AnswerProof, AnswerTree, CHUNK_BYTES, Certificate, CheckpointVote, Claim,
-    Digest, EquivocationProof, Outcome, ReplicaMask, RootCache, SignatureDomain, SnapshotImage,
-    Statement, TickStatement, Vote,
+    Digest, EchoEntry, EquivocationProof, Outcome, ReplicaMask, RootCache, SignatureDomain,
+    SnapshotImage, Statement, TickStatement, Vote,
 };
 
 fn build_tree(leaf_count: usize) -> Option<AnswerTree> {
@@ -142,9 +142,29 @@ fn notarization_proves_no_other_statement() {
     }
 }
 
+/// Stored logs and proofs hold the encodings of `Option<Digest>`.
+#[test]
+fn binding_echo_entries_are_encoded_as_optional_digests() {
+    for digest in [None, Some(Digest([7; 32]))] {
+        let entry = EchoEntry::from(digest);
+        assert_eq!(
+            borsh::to_vec(&entry).unwrap(),
+            borsh::to_vec(&digest).unwrap()
+        );
+        let text = serde_json::to_string(&digest).unwrap();
+        assert_eq!(serde_json::to_string(&entry).unwrap(), text);
+        assert_eq!(serde_json::from_str::<EchoEntry>(&text).unwrap(), entry);
+    }
+    let text = serde_json::to_string(&EchoEntry::Pending).unwrap();
+    assert_eq!(
+        serde_json::from_str::<EchoEntry>(&text).unwrap(),
+        EchoEntry::Pending
+    );
+}
+
 #[test]
 fn equivocation_proof_needs_conflicting_claims_of_one_signer_and_tick() {
-    let echo = |byte: Option<u8>| Claim::Echo([byte.map(|byte| Digest([byte; 32])); 7]);
+    let echo = |byte: Option<u8>| Claim::from_digests([byte.map(|byte| Digest([byte; 32])); 7]);
     let vote = |ballot, yes, no| Claim::Votes {
         ballot,
         yes: ReplicaMask(yes),
@@ -157,6 +177,16 @@ fn equivocation_proof_needs_conflicting_claims_of_one_signer_and_tick() {
         (echo(Some(1)), echo(None), proven.clone()),
         (vote(1, 0b11, 0), vote(1, 0, 0b10), proven),
         (echo(Some(1)), echo(Some(1)), Err(NoConflict)),
+        (
+            echo(Some(1)),
+            Claim::Echo([EchoEntry::Pending; 7]),
+            Err(NoConflict),
+        ),
+        (
+            echo(None),
+            Claim::Echo([EchoEntry::Pending; 7]),
+            Err(NoConflict),
+        ),
         (echo(Some(1)), Claim::Abstain, Err(NoConflict)),
         (vote(1, 0b01, 0), vote(1, 0, 0b10), Err(NoConflict)),
         (vote(1, 0b01, 0), vote(2, 0, 0b01), Err(NoConflict)),

@@ -37,7 +37,7 @@ fn a_directory_is_not_intact_if_its_replica_signed_above_its_horizon() {
         let signer = fixture.list_identities(1 + usize::from(is_forged)).last();
         let statement = TickStatement {
             signer: ReplicaId::FIRST,
-            ..TickStatement::sign(&signer.unwrap(), tick, Claim::Echo([None; 7]))
+            ..TickStatement::sign(&signer.unwrap(), tick, Claim::from_digests([None; 7]))
         };
         let survivors =
             fixture.write_reserved_quorum(&[LogRecord::Statements(vec![statement.into()])]);
@@ -85,7 +85,7 @@ fn a_directory_of_an_earlier_release_is_intact_only_if_it_shows_a_start_after_it
         if has_new_signature {
             signer.signer = Arc::new(super::losses::create_new_key());
         }
-        let statement = TickStatement::sign(&signer, tick, Claim::Echo([None; 7]));
+        let statement = TickStatement::sign(&signer, tick, Claim::from_digests([None; 7]));
         let survivors = fixture.write_reserved_quorum(&[
             LogRecord::Horizon(HorizonRecord {
                 horizon_tick: tick,

@@ -27,7 +27,7 @@ pub fn create_set(tick: u64, owner: ReplicaId) -> InputSet {
 pub fn create_echo(owner: ReplicaId, digest: Digest) -> Claim {
     let mut digests = [None; REPLICA_COUNT];
     digests[owner.index()] = Some(digest);
-    Claim::Echo(digests)
+    Claim::from_digests(digests)
 }
 
 pub fn create_votes(ballot: u8, owner: ReplicaId, is_yes: bool) -> Claim {
@@ -152,7 +152,7 @@ fn decision_that_one_replica_saw_survives_a_power_loss_of_all() {
             })
         };
         match ballot {
-            0 => cluster.inject_claim(Y, &[A], tick, Claim::Echo([None; REPLICA_COUNT])),
+            0 => cluster.inject_claim(Y, &[A], tick, Claim::from_digests([None; REPLICA_COUNT])),
             1 => cluster.inject_claim(Y, &CORRECT, tick, create_echo(X, digest)),
             2 => {}
             _ => cluster.inject_claim(Y, &[A], tick, create_echo(X, digest)),

@@ -3,7 +3,7 @@
 use crate::support::*;
 use vumara_adversary::peer::{Obstruction, PeerFault, SetFault};
 use vumara_consensus::message::{Heartbeat, Message};
-use vumara_protocol::{Ballot, Claim, ReplicaId, TickStatement};
+use vumara_protocol::{Ballot, Claim, EchoEntry, ReplicaId, TickStatement};
 use vumara_simulator::{
     Config, Delivery, Fault, FaultId, Healing, LinkSet, MILLISECOND, MessageKind, Topology,
 };
@@ -296,7 +296,7 @@ fn exclude_sets_of_reached_replicas(round_trip_ms: u64, owners: &[ReplicaId]) ->
             Claim::Echo(mut digests) => {
                 denied
                     .iter()
-                    .for_each(|owner| digests[owner.index()] = None);
+                    .for_each(|owner| digests[owner.index()] = EchoEntry::Absent);
                 Claim::Echo(digests)
             }
             Claim::Votes { ballot: 1, yes, no } => Claim::Votes {

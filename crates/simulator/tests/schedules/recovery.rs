@@ -104,7 +104,12 @@ fn late_echo_does_not_split_the_first_ballot_on_a_correct_set() {
             _ => Delivery::Deliver,
         });
         for signer in opponents {
-            cluster.inject_claim(*signer, &CORRECT, tick, Claim::Echo([None; REPLICA_COUNT]));
+            cluster.inject_claim(
+                *signer,
+                &CORRECT,
+                tick,
+                Claim::from_digests([None; REPLICA_COUNT]),
+            );
         }
         cluster.wait_until(|cluster| !cluster.log.list_votes(A, tick, B).is_empty());
         assert_eq!(cluster.log.list_votes(A, tick, B), [(1, true)]);
