@@ -10,14 +10,13 @@ use vumara_config::{
     ClusterConfig, ClusterDirectory, NetworkDirectory, ReplicaAddresses, Visibility,
     is_area_listing, read_toml,
 };
-use vumara_layout::{GeneratorConfig, Layout, Partition, escape_invisible};
-use vumara_layout_import::{ImportOptions, import_layout};
+use vumara_layout::{GeneratorConfig, Layout, Partition};
 use vumara_protocol::{REPLICA_COUNT, ReplicaId};
 use vumara_server::{InitOptions, initialize_cluster, initialize_network};
 
 use crate::arguments::DEFAULT_CLUSTER_DIRECTORY;
 use crate::diagnostic::get_stdout;
-use crate::layout::{DivisionArguments, select_generator};
+use crate::layout::{DivisionArguments, import_with_warnings, select_generator};
 
 const DEFAULT_FIRST_PORT: u16 = 7400;
 const PORTS_PER_REPLICA: u16 = 4;
@@ -184,13 +183,7 @@ impl Arguments {
 
     fn create_layout(&self) -> Result<Layout> {
         let layout = match &self.layout {
-            Some(path) => {
-                let import = import_layout(path, &ImportOptions::default())?;
-                for warning in &import.warnings {
-                    print_diagnostic!("warning: {}", escape_invisible(warning));
-                }
-                import.layout
-            }
+            Some(path) => import_with_warnings(path)?,
             None => select_generator(self.division.is_network())(&GeneratorConfig {
                 train_count: self.count_trains(self.sensor_count).0,
                 sensor_count: self.sensor_count,

@@ -101,6 +101,24 @@ fn an_import_fits_an_address_space_limit_on_a_machine_with_many_cores() {
 }
 
 #[test]
+fn the_limit_of_an_unknown_speed_is_reported_and_can_be_raised() {
+    let directory = tempfile::tempdir().unwrap();
+    let bytes = hex::decode(SHORT_LINE_PBF).unwrap();
+    std::fs::write(directory.path().join("line.osm.pbf"), bytes).unwrap();
+    for (option, expected_kmh) in [("", 20), (" --unknown-speed-kmh=60", 60)] {
+        let line = format!("import line.osm.pbf --output=a.bin --json{option}");
+        let findings = read_findings(directory.path(), &line);
+        assert_eq!(findings["limited_elements"]["unknown_speed"][0], "way/1");
+        let layout = vumara_layout::Layout::load(directory.path().join("a.bin")).unwrap();
+        let speed_kmh = layout.segment_line_speed_kmh(vumara_layout::SegmentId(0));
+        assert_eq!(speed_kmh, Some(expected_kmh));
+    }
+    let line = "layout import line.osm.pbf --output=a.bin --hazard-speed-kmh=0";
+    let output = support::run_vumara(directory.path(), line.split(' '));
+    support::assert_refused(&output, &["hazard_speed_kmh=0"]);
+}
+
+#[test]
 fn init_accepts_the_source_of_an_import() {
     let directory = tempfile::tempdir().unwrap();
     let bytes = hex::decode(SHORT_LINE_PBF).unwrap();

@@ -4,14 +4,16 @@ use vumara_layout::{LayoutBuilder, LayoutError, MAX_LINKS_PER_BLOCK};
 
 use crate::buffer_stops::check_buffer_stops;
 use crate::details::{Walk, derive_details};
+use crate::limits::add_limit_warnings;
 use crate::names::NameAllocator;
 use crate::network::{Network, add_warning};
 use crate::pieces::PieceGraph;
-use crate::{Import, SourceFormat};
+use crate::{Import, ImportOptions, SourceFormat};
 
 pub(crate) fn derive_layout(
     mut network: Network,
     source_format: SourceFormat,
+    options: &ImportOptions,
 ) -> Result<Import, LayoutError> {
     for track in &mut network.tracks {
         track.sort_points();
@@ -85,7 +87,7 @@ pub(crate) fn derive_layout(
         };
         let block =
             (builder.add_block(&name, length_m.round() as u32, &links)).map_err(add_block_name)?;
-        let details = derive_details(&graph, &network, &walks);
+        let details = derive_details(&graph, &network, &walks, options.unknown_speed_kmh);
         builder
             .set_details(block, details)
             .map_err(add_block_name)?;
@@ -112,11 +114,13 @@ pub(crate) fn derive_layout(
         "track ends without a buffer stop, which became boundaries",
         &unprotected_ends,
     );
+    add_limit_warnings(&mut warnings, &network.limited_elements, options);
     Ok(Import {
         layout: builder.build()?.with_link_lengths(&link_lengths_m),
         source_format,
         boundary_names,
         warnings,
+        limited_elements: network.limited_elements,
     })
 }
 

@@ -16,11 +16,12 @@ const SIMPLIFICATION_TOLERANCE_M: f64 = 0.4;
 /// A way through a block: the end at which it enters each of its pieces.
 pub(crate) type Walk = Vec<PieceEnd>;
 
-/// `walks` are the links of one block.
+/// `walks` are the links of one block. One that is too short for any limit gets `unknown_speed_kmh`.
 pub(crate) fn derive_details(
     graph: &PieceGraph,
     network: &Network,
     walks: &[Walk],
+    unknown_speed_kmh: u16,
 ) -> BlockDetails {
     let switch_indexes = (walks.iter().flatten())
         .flat_map(|entry| graph.list_switches(entry / 2))
@@ -59,7 +60,8 @@ pub(crate) fn derive_details(
         }
         LinkDetails {
             curve_dm: derive_curve(graph, walk),
-            line_speeds_kmh: find_lowest_speeds(speeds_kmh),
+            line_speeds_kmh: find_lowest_speeds(speeds_kmh)
+                .map(|it| it.or(Some(unknown_speed_kmh))),
             switch_positions: switch_positions.into_iter().collect(),
         }
     });

@@ -5,12 +5,13 @@
 //! adds curves, line speeds and switches. The result does not depend on the order of the source.
 //!
 //! A link's curve stays within 0.5 m of the source's geometry. A segment's line speed is the lowest
-//! that the source states on any part of it, in its direction. A warning gives a count and up to 10
-//! identifiers.
+//! that the source states on any part of it, in its direction, or that of `limits`. A warning gives
+//! a count and up to 10 identifiers.
 
 mod blocks;
 mod buffer_stops;
 mod details;
+mod limits;
 mod names;
 mod network;
 mod osm;
@@ -23,6 +24,8 @@ use std::path::Path;
 use serde::Deserialize;
 use vumara_layout::{BINARY_MAGIC, FileError, FormatError, Layout, LayoutError, parse_json};
 
+pub use limits::{LimitCause, LimitedElements};
+
 /// Options for [`import_layout`].
 #[derive(Clone, Debug)]
 pub struct ImportOptions {
@@ -30,6 +33,10 @@ pub struct ImportOptions {
     pub railway_types: Vec<String>,
     /// The greatest distance between detectors that are synthesized for OpenStreetMap.
     pub max_block_length_m: u32,
+    /// The line speed wherever the source gives none.
+    pub unknown_speed_kmh: u16,
+    /// The highest line speed over a hazard that no authority rule protects.
+    pub hazard_speed_kmh: u16,
 }
 
 impl Default for ImportOptions {
@@ -37,6 +44,8 @@ impl Default for ImportOptions {
         Self {
             railway_types: vec!["rail".into()],
             max_block_length_m: 500,
+            unknown_speed_kmh: 20,
+            hazard_speed_kmh: 20,
         }
     }
 }
@@ -64,6 +73,8 @@ pub struct Import {
     pub boundary_names: Vec<String>,
     /// What was ignored or assumed.
     pub warnings: Vec<String>,
+    /// All the elements of which `warnings` give examples for a speed limit.
+    pub limited_elements: LimitedElements,
 }
 
 /// Reads a file in any supported format, which is recognized by its content.
@@ -84,7 +95,9 @@ fn read_source(path: &Path, options: &ImportOptions) -> Result<Import, FormatErr
         source_format: SourceFormat::Vumara,
         boundary_names: Vec::new(),
         warnings: Vec::new(),
+        limited_elements: LimitedElements::new(),
     };
+    limits::check_speed_options(options)?;
     let mut file = std::fs::File::open(path)?;
     if let Some(layout) = Layout::stream_json_file(&mut file)? {
         return Ok(wrap_layout(layout));
@@ -96,6 +109,7 @@ fn read_source(path: &Path, options: &ImportOptions) -> Result<Import, FormatErr
         return blocks::derive_layout(
             osm::read_network(path, options)?,
             SourceFormat::OpenStreetMap,
+            options,
         )
         .map_err(Into::into);
     }
@@ -107,8 +121,12 @@ fn read_source(path: &Path, options: &ImportOptions) -> Result<Import, FormatErr
             version,
         } = parse_json(&bytes)?
     {
-        let network = railjson::read_network(&bytes, version)?;
-        return Ok(blocks::derive_layout(network, SourceFormat::RailJson)?);
+        let network = railjson::read_network(&bytes, version, options)?;
+        return Ok(blocks::derive_layout(
+            network,
+            SourceFormat::RailJson,
+            options,
+        )?);
     }
     Layout::from_bytes(&bytes).map(wrap_layout)
 }

@@ -127,12 +127,23 @@ fn encode_blob(kind: &str, content_field: u64, content: &[u8]) -> Vec<u8> {
 }
 
 fn encode_file(required_feature: &str, groups: &[Vec<u8>]) -> Vec<u8> {
+    encode_file_with_strings(required_feature, &STRINGS, groups)
+}
+
+fn encode_file_with_strings(
+    required_feature: &str,
+    strings: &[&[u8]],
+    groups: &[Vec<u8>],
+) -> Vec<u8> {
     let mut bytes = encode_blob(
         "OSMHeader",
         1,
         &encode_bytes(4, required_feature.as_bytes()),
     );
-    let strings = encode_bytes(1, &STRINGS.map(|text| encode_bytes(1, text)).concat());
+    let strings = encode_bytes(
+        1,
+        &Vec::from_iter(strings.iter().flat_map(|text| encode_bytes(1, text))),
+    );
     for group in groups {
         bytes.extend(encode_blob(
             "OSMData",
@@ -368,7 +379,7 @@ fn encode_junction(tags: &[(u64, u64)], ways: &[&[i64]]) -> Vec<Vec<u8>> {
         elements.push(encode_way(
             id,
             &[&[way[0], CENTRE], &way[1..]].concat(),
-            &[RAIL],
+            &[RAIL, SPEED_120],
             &[],
         ));
     }
@@ -402,7 +413,8 @@ fn describe_turns(tags: &[(u64, u64)], ways: &[&[i64]]) -> String {
     }
     turns.sort();
     turns.extend((layout.block_count() == 1).then(|| "plain".into()));
-    turns.extend(warnings.concat().contains("node/1000").then(|| "?".into()));
+    let is_undetermined = |it: &String| it.contains("not determine") && it.contains("node/1000");
+    turns.extend(warnings.iter().any(is_undetermined).then(|| "?".into()));
     turns.join(" ")
 }
 
@@ -520,7 +532,7 @@ fn switches_line_speeds_and_curves_are_kept() {
             &[RAIL, SPEED_120, BACKWARD_50_MPH],
             &[],
         ),
-        encode_way(2, &[CENTRE, 10], &[RAIL, SIGNALLED_SPEED], &[]),
+        encode_way(2, &[CENTRE, 10], &[RAIL, SPEED_120], &[]),
     ]);
     let layout = import_groups(&elements).unwrap();
     let block = layout.find_block("node/1000").unwrap();
@@ -583,10 +595,10 @@ fn an_unknown_value_gives_its_lowest_speed_and_a_warning() {
     for (tags, expected, expects_warning) in [
         (&[RAIL, SLASHED_SPEEDS][..], [Some(24); 2], true),
         (&[RAIL, SPEED_120, FORWARD_0], [Some(1), Some(120)], true),
-        (&[RAIL, WORDED_SPEED], [None; 2], true),
+        (&[RAIL, WORDED_SPEED], [Some(20); 2], true),
         (
             &[RAIL, SIGNALLED_SPEED, BACKWARD_50_MPH],
-            [None, Some(80)],
+            [Some(20), Some(80)],
             false,
         ),
     ] {
@@ -594,7 +606,7 @@ fn an_unknown_value_gives_its_lowest_speed_and_a_warning() {
         let import = run_import(&encode_file("OsmSchema-V0.6", &groups)).unwrap();
         assert_eq!(list_speeds(&import.layout, "way/7/1"), expected);
         let has_warning =
-            (import.warnings.iter()).any(|it| it.contains("speed") && it.contains("way/7"));
+            (import.warnings.iter()).any(|it| it.contains("unknown value") && it.contains("way/7"));
         assert_eq!(has_warning, expects_warning, "tags={tags:?}");
     }
 }
@@ -605,5 +617,164 @@ fn a_slip_is_a_switch_and_a_crossing_is_not() {
         let layout = import_groups(&encode_junction(tags, &[&[0, 180], &[6, 186]])).unwrap();
         let block = layout.find_block("node/1000").unwrap();
         assert_eq!(layout.block_switches(block).len(), expected_count);
+    }
+}
+
+/// Appends tags such as `"maxspeed=40,bridge=yes"` to `strings`, and returns their indexes.
+fn intern_tags<'a>(strings: &mut Vec<&'a [u8]>, text: &'a str) -> Vec<(u64, u64)> {
+    Vec::from_iter(text.split_terminator(',').map(|tag| {
+        let (key, value) = tag.split_once('=').unwrap();
+        strings.extend([key, value].map(str::as_bytes));
+        (strings.len() as u64 - 2, strings.len() as u64 - 1)
+    }))
+}
+
+/// Encodes a line of 3 blocks. Way 2 and node 3 are inside the second, and the rest has 120 km/h.
+fn encode_tagged_line(node_tags: &str, way_tags: &str) -> Vec<u8> {
+    let mut strings = STRINGS.to_vec();
+    let [node_tags, way_tags] = [node_tags, way_tags].map(|it| intern_tags(&mut strings, it));
+    let nodes = [(1, 0), (2, 5), (4, 7), (5, 12)].map(|(id, x)| encode_node(id, 0, x * STEP, &[]));
+    let groups = [
+        nodes.concat(),
+        encode_node(3, 0, 6 * STEP, &node_tags),
+        encode_way(1, &[1, 2], &[RAIL, SPEED_120], &[]),
+        encode_way(2, &[2, 3, 4], &[&[RAIL][..], &way_tags].concat(), &[]),
+        encode_way(3, &[4, 5], &[RAIL, SPEED_120], &[]),
+    ];
+    encode_file_with_strings("OsmSchema-V0.6", &strings, &groups)
+}
+
+#[track_caller]
+fn assert_limited(bytes: &[u8], expected_kmh: [u16; 2], description: &str, name: &str) {
+    let Import {
+        layout, warnings, ..
+    } = run_import(bytes).unwrap();
+    let speeds_kmh = ["way/1/1", "way/1/2", "way/1/3"].map(|it| list_speeds(&layout, it));
+    let expected = [[120; 2], expected_kmh, [120; 2]].map(|it| it.map(Some).to_vec());
+    assert_eq!(speeds_kmh, expected, "{description}");
+    let is_expected =
+        |it: &String| it.contains(description) && it.ends_with(&format!("1, for example {name:?}"));
+    assert!(
+        warnings.iter().any(is_expected),
+        "{description}: {warnings:?}"
+    );
+}
+
+#[test]
+fn a_way_without_a_speed_or_with_a_hazard_is_limited_and_reported() {
+    for (tags, expected_kmh, description) in [
+        ("", [20, 20], "without a known speed"),
+        ("maxspeed=none", [20, 20], "without a known speed"),
+        ("maxspeed:forward=100", [100, 20], "without a known speed"),
+        ("maxspeed:freight=80", [20, 20], "without a known speed"),
+        (
+            "maxspeed=120,maxspeed:freight=80,maxspeed:tilting=160",
+            [80, 80],
+            "some trains",
+        ),
+        (
+            "maxspeed=120,maxspeed:conditional=60 @ (22:00-06:00; Su 10:00-12:00)",
+            [60, 60],
+            "some trains",
+        ),
+        ("maxspeed=120,bridge=movable", [20, 20], "movable bridges"),
+        (
+            "maxspeed=10,bridge=yes,bridge:movable=swing",
+            [10, 10],
+            "movable bridges",
+        ),
+        ("maxspeed=120,disused=yes", [20, 20], "out of use"),
+    ] {
+        assert_limited(
+            &encode_tagged_line("", tags),
+            expected_kmh,
+            description,
+            "way/2",
+        );
+    }
+}
+
+#[test]
+fn a_node_with_a_hazard_is_limited_and_reported() {
+    for (tags, expected_kmh, description) in [
+        ("railway=derail", 20, "derailers"),
+        ("railway=signal;derail", 20, "derailers"),
+        (
+            "railway=level_crossing,crossing:barrier=half",
+            20,
+            "with barriers",
+        ),
+        (
+            "railway=level_crossing,crossing:barrier=no,crossing:light=yes",
+            20,
+            "with lights",
+        ),
+        (
+            "railway=level_crossing,crossing:barrier=no",
+            20,
+            "without protection",
+        ),
+        ("railway=crossing", 20, "unknown protection"),
+        ("barrier=gate", 20, "gates"),
+        ("railway=rail_brake", 20, "yard equipment"),
+        ("railway=switch", 20, "only 2 legs"),
+        ("railway=railway_crossing", 20, "only 2 legs"),
+        ("maxspeed=30", 30, "some trains"),
+        ("railway:signal:speed_limit:speed=60", 120, "speed signals"),
+    ] {
+        let bytes = encode_tagged_line(tags, "maxspeed=120");
+        assert_limited(&bytes, [expected_kmh; 2], description, "node/3");
+    }
+}
+
+#[test]
+fn harmless_tags_limit_nothing() {
+    let way_tags = "maxspeed=120,bridge=yes,bridge:movable=no,disused=no,maxspeed:source=Zs 3,maxspeed:tilting=160";
+    let import = run_import(&encode_tagged_line(
+        "railway=milestone,barrier=no",
+        way_tags,
+    ))
+    .unwrap();
+    assert_eq!(list_speeds(&import.layout, "way/1/2"), [Some(120); 2]);
+    assert!(
+        !import.warnings.concat().contains("limited"),
+        "{:?}",
+        import.warnings
+    );
+}
+
+#[test]
+fn a_diverging_branch_is_no_faster_than_the_straight_one() {
+    let mut strings = STRINGS.to_vec();
+    let mut tags = intern_tags(&mut strings, "railway:maxspeed:diverging=60");
+    tags.extend([SWITCH, LEFT_TURNOUT, STRAIGHT_40]);
+    let groups = encode_junction(&tags, &[&[180, 0], &[10]]);
+    let layout = import_bytes(&encode_file_with_strings(
+        "OsmSchema-V0.6",
+        &strings,
+        &groups,
+    ));
+    assert_eq!(list_speeds(&layout.unwrap(), "node/1000"), [Some(40); 4]);
+}
+
+#[test]
+fn a_second_node_at_a_junction_keeps_its_limits() {
+    for (text, expected_kmh) in [
+        ("railway=level_crossing", 20),
+        ("railway:maxspeed:diverging=60", 60),
+    ] {
+        let mut strings = STRINGS.to_vec();
+        let tags = intern_tags(&mut strings, text);
+        let mut groups = encode_junction(&[SWITCH], &[&[180, COINCIDENT, 0], &[10]]);
+        groups.push(encode_node(COINCIDENT, 0, 0, &tags));
+        let layout = import_bytes(&encode_file_with_strings(
+            "OsmSchema-V0.6",
+            &strings,
+            &groups,
+        ));
+        assert_eq!(
+            list_speeds(&layout.unwrap(), "node/1000"),
+            [Some(expected_kmh); 4]
+        );
     }
 }

@@ -482,7 +482,7 @@ fn discarded_track_is_reported_unless_it_is_a_short_overrun() {
     );
     let warnings = import_document(&document).unwrap().warnings.join("\n");
     assert!(
-        warnings.ends_with(r#"discarded: 2, for example "bA", "bB2""#),
+        (warnings.lines()).any(|it| it.ends_with(r#"discarded: 2, for example "bA", "bB2""#)),
         "{warnings}"
     );
 }
@@ -588,6 +588,7 @@ fn a_segment_has_the_lowest_speed_of_its_direction() {
         (json!(10), "B", [500, 600], "STOP_TO_START"),
         (Value::Null, "B", [0, 1000], "BOTH"),
         (json!(5), "X", [0, 1000], "BOTH"),
+        (json!(50), "B", [0, 1000], "BOTH"),
     ]
     .map(|(speed, track, [begin, end], directions)| {
         let range = json!({"track": track, "begin": begin, "end": end, "applicable_directions": directions});
@@ -626,4 +627,102 @@ fn boundaries_of_tracks_without_a_usable_geometry_are_nominal() {
             .then_some(name)
     });
     assert_eq!(Vec::from_iter(names), ["dB1", "bB1", "dB2", "bB2"]);
+}
+
+fn create_speed_section(
+    speed_m_s: f64,
+    track: &str,
+    [begin, end]: [f64; 2],
+    directions: &str,
+) -> Value {
+    let range =
+        json!({"track": track, "begin": begin, "end": end, "applicable_directions": directions});
+    json!({"speed_limit": speed_m_s, "track_ranges": [range]})
+}
+
+/// The blocks around a joint, on track A and on track B, at 180 km/h.
+fn create_fast_line() -> Value {
+    let mut document = create_star("link", &["A", "B"]);
+    let sections = ["A", "B"].map(|track| create_speed_section(50.0, track, [0.0, 1000.0], "BOTH"));
+    document["speed_sections"] = sections.into();
+    document
+}
+
+#[track_caller]
+fn assert_limited(document: &Value, expected_kmh: [u16; 6], description: &str, name: &str) {
+    let Import {
+        layout, warnings, ..
+    } = import_document(document).unwrap();
+    let speeds_kmh = Vec::from_iter(
+        layout
+            .segments()
+            .map(|id| layout.segment_line_speed_kmh(id)),
+    );
+    assert_eq!(speeds_kmh, expected_kmh.map(Some));
+    let is_expected =
+        |it: &String| it.contains(description) && it.ends_with(&format!("1, for example {name:?}"));
+    assert!(warnings.iter().any(is_expected), "{warnings:?}");
+}
+
+#[test]
+fn track_outside_every_speed_section_is_limited_and_reported() {
+    let mut document = create_fast_line();
+    document["speed_sections"] = json!([
+        // This gap is a rounding error.
+        create_speed_section(50.0, "A", [0.0, 400.0], "BOTH"),
+        create_speed_section(50.0, "A", [400.3, 1000.0], "BOTH"),
+        create_speed_section(50.0, "B", [0.0, 1000.0], "START_TO_STOP"),
+        create_speed_section(50.0, "B", [0.0, 400.0], "STOP_TO_START"),
+        create_speed_section(50.0, "B", [410.0, 1000.0], "STOP_TO_START"),
+    ]);
+    assert_limited(
+        &document,
+        [180, 180, 180, 180, 180, 20],
+        "without a known speed",
+        "B",
+    );
+}
+
+#[test]
+fn a_limit_for_a_category_of_trains_applies_to_all() {
+    let mut document = create_fast_line();
+    document["speed_sections"][1]["speed_limit_by_tag"] = json!({"MA100": 25, "V200": 55});
+    assert_limited(
+        &document,
+        [90, 90, 180, 180, 90, 90],
+        "some trains",
+        "speed_sections[1]",
+    );
+}
+
+#[test]
+fn level_crossings_and_derailers_are_limited_and_reported() {
+    let mut document = create_fast_line();
+    document["level_crossings"] = json!([{"id": "LC", "parts": [{"track": "A", "position": 500}]}]);
+    assert_limited(
+        &document,
+        [180, 180, 20, 20, 180, 180],
+        "level crossings",
+        "LC",
+    );
+    document["level_crossings"][0]["parts"][0]["track"] = json!("X");
+    let message = import_document(&document).unwrap_err();
+    assert!(
+        message.contains(r#"level_crossings[0].parts[0].track="X""#),
+        "{message}"
+    );
+
+    let mut document = create_fast_line();
+    document["switches"][0]["switch_type"] = json!("trap");
+    document["extended_switch_types"] =
+        json!([{"id": "trap", "groups": {"on": [], "off": [{"src": "A", "dst": "B"}]}}]);
+    assert_limited(&document, [20, 20, 180, 180, 180, 180], "derailers", "S");
+}
+
+#[test]
+fn an_unknown_field_of_the_infrastructure_is_reported() {
+    let mut document = create_fast_line();
+    document["signals"] = json!([]);
+    document["flood_gates"] = json!([{"track": "A"}]);
+    assert_limited(&document, [180; 6], "unknown fields", "flood_gates");
 }

@@ -16,12 +16,12 @@ use vumara_launcher::{PortReservations, move_cluster_addresses, reserve_cluster_
 use vumara_layout::{
     Assignment, GeneratorConfig, Layout, MAX_AREA_COUNT, generate_layout, generate_through_layout,
 };
-use vumara_layout_import::{ImportOptions, import_layout};
 use vumara_protocol::{Digest, ReplicaId};
 use vumara_railway::{count_train_capacity, suggest_train_count};
 use vumara_server::{InitOptions, ReplicaConfig, initialize_cluster, initialize_network};
 
 use crate::arguments::DEFAULT_CLUSTER_DIRECTORY;
+use crate::layout::import_with_warnings;
 use crate::observer::DEFAULT_ADDRESS;
 
 #[derive(clap::Args)]
@@ -94,9 +94,11 @@ pub struct LocalRailway {
 impl LocalRailway {
     pub fn open(arguments: &Arguments) -> Result<Self> {
         let directory = ClusterDirectory(arguments.data_dir.clone());
-        let import =
-            |path| import_layout(path, &ImportOptions::default()).map(|import| import.layout);
-        let layout = arguments.layout.as_deref().map(import).transpose()?;
+        let layout = arguments
+            .layout
+            .as_deref()
+            .map(import_with_warnings)
+            .transpose()?;
         fs::create_dir_all(&directory.0)
             .with_context(|| format!("cannot create {}", directory.0.display()))?;
         let lock = lock_directory(&directory.0)?;

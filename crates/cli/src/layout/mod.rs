@@ -13,7 +13,7 @@ use vumara_layout::{
     FileError, GeneratorConfig, Layout, LayoutError, LayoutSummary, escape_invisible,
     generate_layout, generate_through_layout,
 };
-use vumara_layout_import::{ImportOptions, import_layout};
+use vumara_layout_import::{ImportOptions, LimitedElements, import_layout};
 use vumara_railway::count_train_capacity;
 
 use crate::diagnostic::get_stdout;
@@ -34,6 +34,12 @@ pub enum Arguments {
         /// OpenStreetMap only: the greatest distance between synthesized detectors
         #[arg(long, value_name = "METRES", default_value_t = ImportOptions::default().max_block_length_m)]
         max_block_length_m: u32,
+        /// The line speed wherever the source gives none
+        #[arg(long, value_name = "KMH", default_value_t = ImportOptions::default().unknown_speed_kmh)]
+        unknown_speed_kmh: u16,
+        /// The highest line speed over derailers, level crossings and the other hazards that the warnings name
+        #[arg(long, value_name = "KMH", default_value_t = ImportOptions::default().hazard_speed_kmh)]
+        hazard_speed_kmh: u16,
     },
     /// Validate a layout or a network of areas, and print its counts
     Check {
@@ -84,6 +90,7 @@ struct Findings {
     /// The most simulated trains that fit.
     train_capacity: u32,
     warnings: Vec<String>,
+    limited_elements: LimitedElements,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -93,12 +100,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
             output,
             railway_types,
             max_block_length_m,
+            unknown_speed_kmh,
+            hazard_speed_kmh,
         } => {
             let import = import_layout(
                 &file,
                 &ImportOptions {
                     railway_types,
                     max_block_length_m,
+                    unknown_speed_kmh,
+                    hazard_speed_kmh,
                 },
             )?;
             ensure!(
@@ -107,7 +118,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 output.output.display()
             );
             import.layout.save(&output.output)?;
-            print_findings(&import.layout, import.warnings, output.json)
+            print_findings(
+                &import.layout,
+                import.warnings,
+                import.limited_elements,
+                output.json,
+            )
         }
         Arguments::Partition(arguments) => network::run_partition(&arguments),
         Arguments::Check { file, json } if is_area_listing(&file) => {
@@ -131,9 +147,18 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 hub_zipf_exponent,
             })?;
             layout.save(&output.output)?;
-            print_findings(&layout, Vec::new(), output.json)
+            print_findings(&layout, Vec::new(), LimitedElements::new(), output.json)
         }
     }
+}
+
+/// Imports `path` with the default options, and prints the warnings to standard error.
+pub fn import_with_warnings(path: &Path) -> Result<Layout, FileError> {
+    let import = import_layout(path, &ImportOptions::default())?;
+    for warning in &import.warnings {
+        print_diagnostic!("warning: {}", escape_invisible(warning));
+    }
+    Ok(import.layout)
 }
 
 pub fn select_generator(
@@ -148,10 +173,20 @@ pub fn select_generator(
 fn check_file(file: &Path, is_json: bool) -> Result<()> {
     let import = import_layout(file, &ImportOptions::default())?;
     (import.layout.check_new_layout_rules()).map_err(|error| FileError::new(file, error))?;
-    print_findings(&import.layout, import.warnings, is_json)
+    print_findings(
+        &import.layout,
+        import.warnings,
+        import.limited_elements,
+        is_json,
+    )
 }
 
-fn print_findings(layout: &Layout, mut warnings: Vec<String>, is_json: bool) -> Result<()> {
+fn print_findings(
+    layout: &Layout,
+    mut warnings: Vec<String>,
+    limited_elements: LimitedElements,
+    is_json: bool,
+) -> Result<()> {
     // The authority rules ignore routes, so a layout with an unusable one is still valid.
     let train_capacity = count_train_capacity(layout).unwrap_or_else(|error| {
         warnings.push(format!("simulated trains cannot run: {error}"));
@@ -161,6 +196,7 @@ fn print_findings(layout: &Layout, mut warnings: Vec<String>, is_json: bool) -> 
         summary: layout.summarize(),
         train_capacity,
         warnings,
+        limited_elements,
     };
     let mut stdout = get_stdout();
     if is_json {

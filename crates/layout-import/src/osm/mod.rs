@@ -17,6 +17,9 @@
 //! - **Line speeds:** The lowest number in `maxspeed`, `maxspeed:forward` and `maxspeed:backward`.
 //!   At a junction, also `railway:maxspeed:straight` and `railway:maxspeed:diverging`. Unless it is
 //!   a turnout with `railway:turnout_side`, the lower of these applies to all of its links.
+//!   A lower speed in any other `maxspeed:*` tag, or on a node, applies to every train.
+//!   Speed signals are ignored, with a warning.
+//! - **Hazards:** The tags in `hazards.rs`, and a switch or crossing with only 2 legs
 //! - **Platforms, stations:** Stop positions, halts and stations on the track, with their `name`
 //! - **Names:** `node/ID` for junctions, otherwise `way/ID/1`, `way/ID/2`, ...
 //!
@@ -32,10 +35,12 @@
 
 mod coincident_nodes;
 mod copies;
+mod hazards;
 mod junction;
 mod reader;
 mod speeds;
 mod topology;
+mod track_limits;
 
 #[cfg(test)]
 mod tests;
@@ -62,8 +67,7 @@ pub(crate) fn read_network(path: &Path, options: &ImportOptions) -> Result<Netwo
     }
     let max_element_count = MIN_ELEMENT_LIMIT + std::fs::metadata(path)?.len();
     let map = reader::read_map(path, &options.railway_types, max_element_count)?;
-    let mut network =
-        topology::build_network(&map, options.max_block_length_m.into(), max_element_count)?;
+    let mut network = topology::build_network(&map, options, max_element_count)?;
     if network.tracks.is_empty() {
         let reason = "no way with such a `railway` tag has 2 consecutive nodes in the file";
         return Err(LayoutError::new("railway_types", &options.railway_types, reason).into());

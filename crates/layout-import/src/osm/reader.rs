@@ -13,7 +13,12 @@ use rayon::iter::{ParallelBridge, ParallelIterator};
 use vumara_layout::{FormatError, LayoutError, sanitize_name};
 
 use super::copies::{ElementCopy, reconcile_copies};
-use super::speeds::{has_unclear_speed, parse_branch_speeds, parse_way_speeds};
+use super::hazards::list_hazards;
+use super::speeds::{
+    SWITCH_KEYS, WAY_KEYS, has_unclear_speed, parse_branch_speeds, parse_partial_speed,
+    parse_way_speeds,
+};
+use crate::LimitCause;
 use crate::network::{Coordinate, SpeedPair};
 
 const SUPPORTED_FEATURES: [&str; 3] = ["OsmSchema-V0.6", "DenseNodes", "LocationsOnWays"];
@@ -51,7 +56,7 @@ impl NodeKind {
     }
 }
 
-#[derive(PartialEq)]
+#[derive(Default, PartialEq)]
 pub(super) struct Node {
     pub coordinate: Coordinate,
     pub kind: NodeKind,
@@ -59,16 +64,25 @@ pub(super) struct Node {
     pub station_name: String,
     /// Over the left and the right branch of a turnout.
     pub branch_speeds_kmh: SpeedPair,
+    pub partial_speed_kmh: Option<u16>,
     pub has_unclear_speed: bool,
+    pub has_speed_signal: bool,
+    pub hazards: Vec<LimitCause>,
+}
+
+#[derive(Default, PartialEq)]
+pub(super) struct WayTags {
+    /// Along the way, and against it.
+    pub line_speeds_kmh: SpeedPair,
+    pub partial_speed_kmh: Option<u16>,
+    pub has_unclear_speed: bool,
+    pub hazards: Vec<LimitCause>,
 }
 
 pub(super) struct Map {
     /// Each way's id and node ids, sorted by way id.
     pub ways: Vec<(i64, Vec<i64>)>,
-    /// By way id: along the way, and against it.
-    pub way_speeds_kmh: HashMap<i64, SpeedPair>,
-    /// The ids of the ways for which [`has_unclear_speed`] holds.
-    pub unclear_speed_ways: Vec<i64>,
+    pub way_tags: HashMap<i64, WayTags>,
     /// An extract may lack nodes that its ways name.
     pub nodes: HashMap<i64, Node>,
     pub has_node_tags: bool,
@@ -92,8 +106,7 @@ impl Map {
 struct WayRecord {
     is_track: bool,
     node_ids: Vec<i64>,
-    speeds_kmh: SpeedPair,
-    has_unclear_speed: bool,
+    tags: WayTags,
     /// The nodes whose coordinates the way itself stores.
     nodes: Vec<(i64, Node)>,
 }
@@ -191,15 +204,13 @@ pub(super) fn read_map(
     })?;
     let mut map = Map {
         ways: Vec::new(),
-        way_speeds_kmh: HashMap::new(),
-        unclear_speed_ways: Vec::new(),
+        way_tags: HashMap::new(),
         nodes: HashMap::new(),
         has_node_tags,
     };
     for (id, way) in ways {
         map.ways.push((id, way.node_ids));
-        map.way_speeds_kmh.insert(id, way.speeds_kmh);
-        (map.unclear_speed_ways).extend(way.has_unclear_speed.then_some(id));
+        map.way_tags.insert(id, way.tags);
         map.nodes.extend(way.nodes);
     }
     // A separate node has tags, so it replaces a way's copy.
@@ -310,8 +321,12 @@ fn convert_way(way: &Way, strings: &Strings, is_track: bool) -> Result<WayRecord
     Ok(WayRecord {
         is_track,
         node_ids: way.refs().collect(),
-        speeds_kmh: parse_way_speeds(&tags),
-        has_unclear_speed: has_unclear_speed(&tags),
+        tags: WayTags {
+            line_speeds_kmh: parse_way_speeds(&tags),
+            partial_speed_kmh: parse_partial_speed(&tags, &WAY_KEYS),
+            has_unclear_speed: has_unclear_speed(&tags),
+            hazards: list_hazards(&tags),
+        },
         nodes: nodes.collect::<Result<_, LayoutError>>()?,
     })
 }
@@ -323,7 +338,10 @@ fn create_node(id: i64, [longitude, latitude]: [f64; 2], tags: &Tags) -> Result<
         coordinate: Coordinate::new(longitude, latitude, || format!("node/{id}"))?,
         kind,
         branch_speeds_kmh: parse_branch_speeds(tags),
+        partial_speed_kmh: parse_partial_speed(tags, &SWITCH_KEYS),
         has_unclear_speed: has_unclear_speed(tags),
+        has_speed_signal: tags.contains_key(&b"railway:signal:speed_limit:speed"[..]),
+        hazards: list_hazards(tags),
         station_name: name.map_or_else(String::new, |name| {
             sanitize_name(&String::from_utf8_lossy(name))
         }),

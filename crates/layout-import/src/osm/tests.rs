@@ -6,7 +6,7 @@ use super::reader::{Map, Node, NodeKind};
 use super::topology::build_network;
 use crate::blocks::derive_layout;
 use crate::network::Coordinate;
-use crate::{Import, SourceFormat};
+use crate::{Import, ImportOptions, SourceFormat};
 
 /// Node `i` has id `i` and a position in units of 111 m.
 fn import_map(nodes: &[(f64, f64, NodeKind)], ways: &[&[i64]]) -> Import {
@@ -16,20 +16,19 @@ fn import_map(nodes: &[(f64, f64, NodeKind)], ways: &[&[i64]]) -> Import {
             latitude: y / 1000.0,
         },
         kind,
-        station_name: String::new(),
-        branch_speeds_kmh: [None; 2],
-        has_unclear_speed: false,
+        ..Node::default()
     };
     let map = Map {
         ways: (0..).zip(ways.iter().map(|way| way.to_vec())).collect(),
-        way_speeds_kmh: Default::default(),
-        unclear_speed_ways: Vec::new(),
+        way_tags: (0..).zip(ways.iter().map(|_| Default::default())).collect(),
         nodes: (0..).zip(nodes.iter().map(create_node)).collect(),
         has_node_tags: true,
     };
+    let options = ImportOptions::default();
     derive_layout(
-        build_network(&map, 500.0, u64::MAX).unwrap(),
+        build_network(&map, &options, u64::MAX).unwrap(),
         SourceFormat::OpenStreetMap,
+        &options,
     )
     .unwrap()
 }

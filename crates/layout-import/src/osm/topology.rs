@@ -7,9 +7,11 @@ use vumara_layout::LayoutError;
 use super::coincident_nodes::find_junction_aliases;
 use super::junction::{Junction, Leg, LegPair};
 use super::reader::{Map, NodeKind};
+use super::track_limits::{TrackLimiter, WayUse};
+use crate::ImportOptions;
 use crate::network::{
-    Cut, MAX_PORTS_PER_SWITCH, Network, Position, SpeedLimit, SpeedPair, StationPoint, Switch,
-    Track, TrackEnd, accumulate_distances_m, add_warning, find_lowest_speeds,
+    Cut, MAX_PORTS_PER_SWITCH, Network, Position, StationPoint, Switch, Track, TrackEnd,
+    accumulate_distances_m, add_warning,
 };
 
 /// The distance of a detector from its switch.
@@ -20,13 +22,10 @@ const MIN_DETECTOR_SPACING_M: f64 = 40.0;
 /// Consecutive nodes of a way that are further apart include one with wrong coordinates.
 const MAX_EDGE_LENGTH_M: f64 = 100_000.0;
 
-/// A neighbouring node, and the way that leads to it.
-#[derive(Clone, Copy)]
+/// A neighbouring node, and the ways that lead to it.
 struct Edge {
     node: i64,
-    way: i64,
-    /// Towards `node`, and back.
-    speeds_kmh: SpeedPair,
+    ways: Vec<WayUse>,
 }
 
 struct Graph<'a> {
@@ -40,11 +39,14 @@ struct Graph<'a> {
 
 pub(super) fn build_network(
     map: &Map,
-    max_block_length_m: f64,
+    options: &ImportOptions,
     max_block_count: u64,
 ) -> Result<Network, LayoutError> {
     let mut network = Network::default();
-    let graph = Graph::new(map, &mut network.warnings)?;
+    let max_block_length_m = f64::from(options.max_block_length_m);
+    let aliases = find_junction_aliases(map);
+    let limiter = TrackLimiter::new(map, options, &aliases);
+    let graph = Graph::new(map, &aliases, &mut network.warnings)?;
     let length_m = graph.compute_total_length_m();
     if length_m / max_block_length_m > max_block_count as f64 {
         let reason = format!(
@@ -81,7 +83,8 @@ pub(super) fn build_network(
             }
             network
                 .tracks
-                .push(graph.create_track(edge.way, &nodes, max_block_length_m));
+                .push(graph.create_track(edge.ways[0].way, &nodes, max_block_length_m));
+            limiter.limit_last_track(&mut network, &nodes, &graph.list_edge_ways(&nodes));
         }
     }
     let mut incomplete_junctions = Vec::new();
@@ -107,9 +110,15 @@ pub(super) fn build_network(
     let description = "junctions with turns that the map does not determine, which were omitted";
     add_warning(&mut network.warnings, description, &incomplete_junctions);
     let nodes = (graph.edges.keys()).filter(|node| map.nodes[node].has_unclear_speed);
-    let ways = (map.unclear_speed_ways.iter()).map(|way| format!("way/{way}"));
+    let ways = (map.ways.iter()).filter(|(way, _)| map.way_tags[way].has_unclear_speed);
+    let ways = ways.map(|(way, _)| format!("way/{way}"));
     let names = Vec::from_iter(ways.chain(nodes.map(|node| format!("node/{node}"))));
     let description = "speeds with an unknown value, of which only the lowest number was taken";
+    add_warning(&mut network.warnings, description, &names);
+    let nodes = (graph.edges.keys()).filter(|node| map.nodes[node].has_speed_signal);
+    let names = Vec::from_iter(nodes.map(|node| format!("node/{node}")));
+    let description =
+        "speed signals, which were ignored because the map does not say where they end";
     add_warning(&mut network.warnings, description, &names);
     Ok(network)
 }
@@ -150,12 +159,15 @@ fn list_positions(
 }
 
 impl<'a> Graph<'a> {
-    fn new(map: &'a Map, warnings: &mut Vec<String>) -> Result<Self, LayoutError> {
+    fn new(
+        map: &'a Map,
+        aliases: &HashMap<i64, i64>,
+        warnings: &mut Vec<String>,
+    ) -> Result<Self, LayoutError> {
         let mut edges: BTreeMap<i64, Vec<Edge>> = BTreeMap::new();
         let mut incomplete_ways = Vec::new();
         let mut way_triples = Vec::new();
         let mut absent_neighbours: HashMap<i64, HashSet<i64>> = HashMap::new();
-        let aliases = find_junction_aliases(map);
         for (way, nodes) in &map.ways {
             let mut nodes = Vec::from_iter(nodes.iter().map(|id| *aliases.get(id).unwrap_or(id)));
             nodes.dedup();
@@ -164,7 +176,6 @@ impl<'a> Graph<'a> {
                     .windows(3)
                     .flat_map(|it| [[it[0], it[1], it[2]], [it[2], it[1], it[0]]]),
             );
-            let way_speeds_kmh = map.way_speeds_kmh.get(way).copied().unwrap_or_default();
             let is_present = |node: &i64| map.nodes.contains_key(node);
             if !nodes.iter().all(is_present) {
                 incomplete_ways.push(format!("way/{way}"));
@@ -178,19 +189,20 @@ impl<'a> Graph<'a> {
                     continue;
                 }
                 check_edge_length(map, *way, [pair[0], pair[1]])?;
-                for order in [[0, 1], [1, 0]] {
-                    let [from, node] = order.map(|index| pair[index]);
-                    let speeds_kmh = order.map(|index| way_speeds_kmh[index]);
+                for (from, node, is_reversed) in
+                    [(pair[0], pair[1], false), (pair[1], pair[0], true)]
+                {
+                    let way = WayUse {
+                        way: *way,
+                        is_reversed,
+                    };
                     // Overlapping ways describe one track.
                     let neighbours = edges.entry(from).or_default();
                     match neighbours.iter_mut().find(|edge| edge.node == node) {
-                        Some(edge) => {
-                            edge.speeds_kmh = find_lowest_speeds([edge.speeds_kmh, speeds_kmh])
-                        }
+                        Some(edge) => edge.ways.push(way),
                         None => neighbours.push(Edge {
                             node,
-                            way: *way,
-                            speeds_kmh,
+                            ways: vec![way],
                         }),
                     }
                     if neighbours.len() > MAX_PORTS_PER_SWITCH {
@@ -266,6 +278,13 @@ impl<'a> Graph<'a> {
         nodes
     }
 
+    fn list_edge_ways(&self, nodes: &[i64]) -> Vec<&[WayUse]> {
+        Vec::from_iter(nodes.windows(2).map(|pair| {
+            let edge = (self.edges[&pair[0]].iter()).find(|edge| edge.node == pair[1]);
+            &edge.expect("a track follows edges").ways[..]
+        }))
+    }
+
     fn create_track(&self, way: i64, nodes: &[i64], max_block_length_m: f64) -> Track {
         let geometry: Vec<_> = nodes
             .iter()
@@ -301,22 +320,8 @@ impl<'a> Graph<'a> {
             position_m,
             is_buffer_stop: true,
         });
-        let mut speed_limits: Vec<SpeedLimit> = Vec::new();
-        for (pair, ends_m) in nodes.windows(2).zip(distances_m.windows(2)) {
-            let edge = self.edges[&pair[0]]
-                .iter()
-                .find(|edge| edge.node == pair[1]);
-            let speeds_kmh = edge.expect("a track follows edges").speeds_kmh;
-            match speed_limits.last_mut() {
-                Some(limit) if limit.speeds_kmh == speeds_kmh => limit.range_m.end = ends_m[1],
-                _ => speed_limits.push(SpeedLimit {
-                    range_m: ends_m[0]..ends_m[1],
-                    speeds_kmh,
-                }),
-            }
-        }
         Track {
-            speed_limits,
+            speed_limits: Vec::new(),
             cuts: detectors.chain(buffer_stops).collect(),
             station_points: list_nodes(NodeKind::Station)
                 .map(|(node, position_m)| StationPoint {

@@ -1,4 +1,5 @@
-//! Reads OSRD RailJSON. Unknown fields, signals and routes are ignored.
+//! Reads OSRD RailJSON. Signals, routes and electrification are ignored. So are unknown fields,
+//! with a warning if they belong to the top level.
 //!
 //! Tracks and switches are taken in the byte order of their `id`.
 //!
@@ -21,26 +22,52 @@
 //! - **A port that its switch type lacks:** Refused
 //! - **A switch whose type has several groups:** A switch with these as positions. If a group has a
 //!   port twice, each connection and each empty group of the type is a position.
-//! - **A speed section:** Its `speed_limit` applies on all routes. `speed_limit_by_tag` is ignored.
+//! - **A speed section:** Its `speed_limit` applies on all routes, and so does a lower one in
+//!   `speed_limit_by_tag`. Track outside every `speed_limit` has an unknown speed.
+//! - **Hazards:** Level crossings, and switches with a position that connects nothing
 
+mod hazards;
 mod speed_sections;
 mod switch_types;
 
 use std::collections::{BTreeMap, HashMap};
 
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use vumara_layout::{FormatError, LayoutError, parse_json, sanitize_name};
 
+use crate::ImportOptions;
 use crate::network::{
     Coordinate, Cut, MAX_PORTS_PER_SWITCH, Network, Position, StationPoint, Switch, Track,
     TrackEnd, add_warning,
 };
+use hazards::LevelCrossing;
 use speed_sections::SpeedSection;
 use switch_types::{SwitchType, convert_declared_types, list_built_in_types};
 
 const SUPPORTED_MAJOR_VERSION: u32 = 3;
 /// Exporters round positions and lengths separately.
 const POSITION_TOLERANCE_M: f64 = 0.5;
+
+/// The fields of [`Infrastructure`], and those that affect no movement authority.
+const KNOWN_FIELDS: [&str; 16] = [
+    "track_sections",
+    "switches",
+    "detectors",
+    "buffer_stops",
+    "operational_points",
+    "speed_sections",
+    "level_crossings",
+    "extended_switch_types",
+    "switch_types",
+    "track_section_links",
+    "version",
+    "routes",
+    "signals",
+    "electrifications",
+    "catenaries",
+    "neutral_sections",
+];
 
 #[derive(Deserialize)]
 struct Infrastructure {
@@ -52,6 +79,8 @@ struct Infrastructure {
     operational_points: Vec<OperationalPoint>,
     #[serde(default)]
     speed_sections: Vec<SpeedSection>,
+    #[serde(default)]
+    level_crossings: Vec<LevelCrossing>,
     #[serde(default)]
     extended_switch_types: Vec<SwitchType>,
     /// Early 3.x versions declare every type here.
@@ -116,7 +145,7 @@ struct OperationalPoint {
     /// Earlier versions lack it, and all their points count as passenger stations.
     is_passenger_station: Option<bool>,
     #[serde(default)]
-    parts: Vec<OperationalPointPart>,
+    parts: Vec<TrackLocation>,
 }
 
 #[derive(Deserialize)]
@@ -138,7 +167,7 @@ impl OperationalPoint {
 }
 
 #[derive(Deserialize)]
-struct OperationalPointPart {
+struct TrackLocation {
     track: String,
     position: f64,
 }
@@ -154,6 +183,7 @@ struct Converter<'a> {
 pub(crate) fn read_network(
     bytes: &[u8],
     version: Option<serde_json::Value>,
+    options: &ImportOptions,
 ) -> Result<Network, FormatError> {
     let mut converter = Converter::default();
     if let Some(version) = version {
@@ -182,8 +212,13 @@ pub(crate) fn read_network(
     converter.add_stations(&infrastructure.operational_points);
     converter.add_switches(&infrastructure)?;
     converter.add_links(&infrastructure.track_section_links)?;
-    converter.add_speed_limits(&infrastructure.speed_sections)?;
+    converter.add_speed_limits(&infrastructure.speed_sections, options.unknown_speed_kmh)?;
+    converter.limit_hazards(&infrastructure.level_crossings, options.hazard_speed_kmh)?;
     let mut network = converter.network;
+    let fields = parse_json::<BTreeMap<String, IgnoredAny>>(bytes)?.into_keys();
+    let unknown_fields = Vec::from_iter(fields.filter(|it| !KNOWN_FIELDS.contains(&it.as_str())));
+    let description = "unknown fields of the infrastructure, which were ignored";
+    add_warning(&mut network.warnings, description, &unknown_fields);
     (network.switches)
         .sort_by(|left, right| (&left.name, &left.ports).cmp(&(&right.name, &right.ports)));
     Ok(network)
@@ -254,6 +289,30 @@ impl<'a> Converter<'a> {
         Ok(2 * self.find_track(&port.track, field)? + port.endpoint as usize)
     }
 
+    fn find_position(
+        &mut self,
+        id: &str,
+        position: f64,
+        field: &str,
+    ) -> Result<(&mut Track, f64), LayoutError> {
+        let track_index = self.find_track(id, field)?;
+        let track = &mut self.network.tracks[track_index];
+        // `abs` turns -0 into 0, which would otherwise sort after it.
+        let position_m = position.clamp(0.0, track.length_m).abs();
+        if (position_m - position).abs() > POSITION_TOLERANCE_M {
+            let reason = format!(
+                "must be between 0 and length={} of track {:?}",
+                track.length_m, track.name
+            );
+            return Err(LayoutError::new(
+                format!("{field}.position"),
+                position,
+                reason,
+            ));
+        }
+        Ok((track, position_m))
+    }
+
     fn add_cuts(
         &mut self,
         list_name: &str,
@@ -262,21 +321,8 @@ impl<'a> Converter<'a> {
     ) -> Result<(), LayoutError> {
         for (index, waypoint) in waypoints.iter().enumerate() {
             let field = format!("{list_name}[{index}]");
-            let track_index = self.find_track(&waypoint.track, &field)?;
-            let track = &mut self.network.tracks[track_index];
-            // `abs` turns -0 into 0, which would otherwise sort after it.
-            let position_m = waypoint.position.clamp(0.0, track.length_m).abs();
-            if (position_m - waypoint.position).abs() > POSITION_TOLERANCE_M {
-                let reason = format!(
-                    "must be between 0 and length={} of track {:?}",
-                    track.length_m, track.name
-                );
-                return Err(LayoutError::new(
-                    format!("{field}.position"),
-                    waypoint.position,
-                    reason,
-                ));
-            }
+            let (track, position_m) =
+                self.find_position(&waypoint.track, waypoint.position, &field)?;
             track.cuts.push(Cut {
                 name: waypoint.id.clone(),
                 position_m,

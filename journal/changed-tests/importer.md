@@ -1,0 +1,11 @@
+# Changed tests of the importers
+
+All are in `crates/layout-import`.
+
+| Test | Before | Now | Why |
+|---|---|---|---|
+| `an_unknown_value_gives_its_lowest_speed_and_a_warning` | No limit without a number; any warning about speed | 20 km/h; the warning about unknown values | An unknown speed is limited, and has a warning of its own. |
+| `describe_turns`, for 3 tests in `tests/pbf.rs` | `?` if any warning names the junction | `?` if the warning about undetermined turns does | A crossing with 2 legs is now reported as a hazard. |
+| `encode_junction`, `switches_line_speeds_and_curves_are_kept`, `a_segment_has_the_lowest_speed_of_its_direction` | Some track had no speed | It has a high one. The expected speeds are the same. | The limit of 20 km/h would hide the speeds under test. |
+| `discarded_track_is_reported_unless_it_is_a_short_overrun` | The last warning has the text | One warning has it | Warnings about speeds follow it. |
+| `osrd_networks_have_the_expected_counts_and_routes` | No warning | Exactly one, about speeds | One file lacks speeds, and the other has limits by category. |
