@@ -1,6 +1,6 @@
 # Specification: radio links, incarnations and journeys
 
-**Status: specified, not built.** It states the differences from the [device protocol](../../docs/protocol.md), whose notation it uses, and moves there as it is built.
+**Status: no client or replica uses this yet.** [`crates/radio`](../../crates/radio/src/lib.rs) has the handshake, Data, addresses, the messages Request, Start and Answer, and the choice of incarnations. This page states the differences from the [device protocol](../../docs/protocol.md), whose notation it uses, and moves there as it is built.
 [rules.md](rules.md) has the voted rules that go with it, and [radio-design](../radio-design.md) the reasons and rejected options.
 
 | Device | Link |
@@ -23,10 +23,10 @@ An **incarnation** is a train's or dispatcher's session number, which its proces
 | `session` | The incarnation, from 1 to 2^32 - 2 |
 | `sequence` | Ascends from 1, together with the process's other inputs to this area |
 | `reference_height` | The **process tag**: 64 random bits, not 0, drawn once per process. The rules get no height. |
-| `value` | As for the request or command |
+| `value` | As for the request or command. Add 8 if this area has already executed a `Start` of this incarnation. |
 | Payload | `layout_digest: [8]`, `journey: u64` (0 for a dispatcher), and optionally a request's or command's payload |
 
-Execution stores the tag with the session. An open stores the tag 0. The first row that applies decides a `Start`:
+Execution stores the tag with the session, and whether the session is **confirmed**: since the takeover, it has had an ordinary input or a `Start` with that 8, which no replay can send. An open stores the tag 0, and is confirmed. The first row that applies decides a `Start`:
 
 | Condition | `outcome` | Effect |
 |---|---|---|
@@ -45,14 +45,14 @@ That replaces the nonces that continue a session, which are deleted: a rotation 
 |---|---|
 | `Executed`, for a train | `journey: u64`, the stored [`areas`](#other-areas), and the `TrainReply`, which is `Described` without a request |
 | `Executed`, for a dispatcher | The `CommandReply`, or nothing without a command |
-| `Fenced` | The current `tag: u64`, and `idle_s: u16`: the logical time since the device's last executed input here, rounded down. The answer's `session` is the current one. |
+| `Fenced` | The current `tag: u64`, `is_confirmed: bool`, and `idle_s: u16`: the logical time since the device's last executed input here, rounded down. The answer's `session` is the current one. |
 
 Admission runs in step 1 of a batch, and the request or command in its usual step. A command that may need a second dispatcher is never sent in a `Start`, since it needs a height.
 
 **A process sends an ordinary input to an area only after that area has certified a `Start` of its current incarnation and journey.** Of two processes with one number, only one gets that certificate, so they never share a session.
 It sends a `Start` instead whenever it has no valid reference height. That replaces its opens, probes and session hints, and reveals a takeover, a lost session or a recovery.
 
-A `Start` proves no report fresh, so it extends and renews nothing on clear track. The client repeats its request as soon as the answer has given it a height.
+A `Start` proves no report fresh, so it extends and renews nothing on clear track. The client repeats its request as soon as the answer has given it a height, or without a request sends a confirming `Start`.
 
 ### Choosing the number
 
@@ -60,15 +60,16 @@ A process begins with the seconds since 2020 by its wall clock, kept within 1 to
 
 To **raise** is to take the highest certified session of any `Fenced` plus 1, keep the tag, and send a `Start` to each area in use. An area is **in use** from the first input until it has answered that the train holds nothing there and has no ticket.
 
-| State | On a certified `Fenced` from an area | Next |
-|---|---|---|
-| `Starting`: no area has executed an input of it | Any | Raise at once. |
-| `Running` | That has executed an input of this process since it came into use | `Fenced`, for good: the permission ends in all areas, and nothing more is sent. |
-| `Running` | With the process's own number, and a lower tag | Raise at once. |
-| `Running` | Whose `idle_s` is at least `permission_lifetime_ms` | Raise once an area in which the train holds a block has executed a later input, or at once if it holds none. |
-| `Running` | Any other | Treat the area as silent, and ask again with the next request. |
+The first row that applies decides what a process does on a certified `Fenced` for its current number. If that area had executed one of its inputs since it came into use, the process is **displaced**, and has no permission there.
 
-So a successor fences its predecessor wherever both go, and a number that a wrong clock has left in a distant area costs two orderings. The process with the highest number and tag is never fenced, so one always survives.
+| Condition | Action |
+|---|---|
+| No area has executed an input of it, or its number and tag are above the area's | Raise at once. |
+| It is displaced, and the session is confirmed | It is fenced for good: the permission ends in all areas, and nothing more is sent. |
+| `idle_s` is at least `permission_lifetime_ms` | Raise once another area in which the train holds a block has executed a later input, or at once if there is none. |
+| Otherwise | Treat the area as silent, and ask again with the next request. |
+
+So a successor fences its predecessor wherever both go, and a number that a wrong clock has left in a distant area costs two orderings. One process always survives.
 A replayed `Start` is old or fenced. Liars cannot certify a `Fenced`. A thief who takes the last number is removed by `revoke-keys`, as for any theft.
 A fenced console takes its session back, by a raise, only for a stop.
 
@@ -121,7 +122,7 @@ psk      = HASH("vumara radio key", keys[replica])
 prologue = "vumara radio 1" + cluster_id + replica: u8 + the Initial's first 8 bytes
 
 Initial  = 40 + device: u32 + generation: u16 + slot: u8 + e: [32] + sealed(options + messages)
-Response = 80 + slot: u8 + e: [32] + sealed(connection: u32 + epoch + configuration_number + base_height + base_time_ms)     the last four as varints
+Response = 80 + slot: u8 + e: [32] + sealed(connection: u32 + epoch + configuration_number + base_height + base_time_ms + base_overlap_m)     the last five as varints
 options  = session: u32 + base_sequence: varint + max_path_length: u8 + needs_key_proof: u8
 ```
 
@@ -151,9 +152,9 @@ down  = slot: u8 + counter: u16 + nonce_index: u8 + sealed(messages)
 `sealed` is ChaCha20-Poly1305 under Noise's transport keys, with the 64-bit counter as the nonce. A receiver takes the counter that is closest to its highest plus 1, and drops one that it has seen or that is 64 or more behind.
 A sender that is 2^14 ahead of the last counter that it knows to have arrived starts a new handshake (a train), or sends only replies (a replica).
 
-The associated data is the header. Downwards it is followed by the `nonce` that `nonce_index` names: that of the newest Input on the connection, whose index is the low byte of its datagram's counter. For an Initial, `e` serves as the nonce, with index 255, which Data skips.
+The associated data is the header. Downwards it is followed by the `nonce` that `nonce_index` names: for an Answer or Receipt that of its input's newest transmission, and otherwise the connection's newest. A nonce's index is the low byte of its datagram's counter. For an Initial, the first 8 bytes of `e` serve as the nonce, with index 255, which Data skips.
 
-**That replaces seals.** The train draws a new nonce for each transmission, remembers the last 4 of each area, and counts a vote only while its nonce is younger than the **vote lifetime**.
+**That replaces seals.** The train draws a new nonce for each transmission, remembers the last 4 of each connection, and counts a vote only while its nonce is younger than the **vote lifetime**.
 The lifetime is 3 s, or on a slower link twice the time of a decision without faults, up to 8 s. No device can test a process in less than a round trip, so a repaired replica counts as faulty for that long. Notifications need no recent nonce, since they grant nothing.
 
 ### Addresses
@@ -169,25 +170,28 @@ A message starts with a byte whose low 4 bits are its type, and whose high 4 bit
 | Type | From | Message | Flags | Body |
 |---|---|---|---|---|
 | 0 | Train | Padding | | The rest |
-| 1 | Train | Request | 1: send the answer. 2: send a notification. 4: has a context. | `nonce: [8]`, `sequence - base_sequence`, signed `reference_height - base_height`, *request* |
-| 2 | Train | Start | The same; 8: has no request | `nonce: [8]` unless in an Initial, `session: u32`, `sequence`, `tag: u64`, `layout_digest: [8]`, `journey: u64`, *request* |
+| 1 | Train | Request | 1: send the answer. 2: send a notification. | `nonce: [8]`, `sequence - base_sequence`, signed `reference_height - base_height`, *request* |
+| 2 | Train | Start | The same; 4: confirms; 8: has no request | `nonce: [8]` unless in an Initial, `sequence`, `session: u32`, `tag: u64`, `layout_digest: [8]`, `journey: u64`, *request* |
 | 3 | Train | Echo | | `challenge: [4]` |
 | 4 | Train | Fetch | 1: a statement, not a link | `number` or `key_set` and `epoch`; `offset`; `length`, at most 1,024 |
-| 1 | Replica | Answer | 1: has a path. 2: is not `Executed`, or is for a `Start`. 4: has a number. | See below. |
+| 5 | Train | ReceiptRequest | | None. It follows an input. |
+| 1 | Replica | Answer | 1: has a path. 2: is for a `Start`. 4: has a number. 8: has no reply. | See below. |
 | 2 | Replica | Notification | 1: urgent. 2: an occupation. | Signed `height - base_height`; for an occupation the segment's index in the request |
 | 3 | Replica | Challenge | | `challenge: [4]` |
 | 4 | Replica | Part | As Fetch | `total_length`, `offset`, `length` and the bytes |
 | 5 | Replica | KeyProof | | `signature: [64]`, before the first answer if `needs_key_proof` |
 | 6 | Replica | Ended | | None. The replica has stopped for a recovery: fetch the statement. |
+| 7 | Replica | Receipt | | None. The input of its nonce has arrived. |
 
 Numbers without a type are varints. A Request has the session of the connection's newest Start, or else of its options, and `value` 3. The replica rebuilds the input's header and payload, and the connection authenticates it.
 
 ```
 request  = tag: u8 + count: u8 + first segment + the signed difference of each further one + marks XOR all ones of count bits
-           a Release has a second list instead of marks; a context precedes it: count: u8 with 128 if stopped, entries, and then signed acknowledged_height - base_height
+           a Release has a second list instead of marks
+context  = 80 + count: u8, plus 128 with a height + the entries + [signed acknowledged_height - base_height, or - 0 in a Start]      it precedes the request
 Answer   = [configuration_number] + signed height - (reference_height, or base_height for a Start) + signed batch_time_ms - base_time_ms
-           + [outcome: u8 + session: u32 + length + the decision's bytes before its TrainReply] + reply + signature: [64] + [path_length: u8 + path]
-reply    = end: u8 + [index: u8 + holder or id] + [extras] + runs
+           + [outcome: u8 + session: u32 + length + the decision's bytes before its TrainReply] + [reply] + signature: [64] + [path_length + path]
+reply    = end: u8 + [block + [holder or id, plus 3 modulo 2^32]] + [extras] + runs
 ```
 
 An Answer is for the input of its nonce. It has a number if that differs from the Response's. The train rebuilds the [signed contents](../../docs/protocol.md#answers) and verifies 3 signatures itself.
@@ -195,17 +199,13 @@ An Answer is for the input of its nonce. It has a number if that differs from th
 | Part of `reply` | Encoding |
 |---|---|
 | `end` | Bits 0 to 2: the `AuthorityEnd`'s tag, 6 for `Described`, or 7 if the whole `TrainReply` follows as a length and its bytes. Bits 3 to 5: the obstacle's tag. Bit 6: has extras. Form 7 serves refusals, and any `authority` that is not a prefix of the request's path. |
-| `index` | That of the obstacle's block in the path. `holder` is sent plus 3, modulo 2^32. |
-| `extras` | A byte with bits for `is_removed`, `stop_order`, `unconfirmed_mask` and `cause`, and then those values. `overlap_m` follows if it differs from 50. |
+| `extras` | A byte with bits for `is_removed`, `stop_order`, an `unconfirmed_mask` other than 0, an `overlap_m` other than the base, and `cause`; then the last four's values |
 | `runs` | Per run of equal blocks, a byte: length minus 1 (3 bits), detection (2), `is_stopped`, `is_on_sight`, and whether a speed follows. Detection 3 ends the list, and is omitted if the runs cover the path. A speed is the varint of `speed_kmh / 5 × 2`, or of `speed_kmh × 2 + 1`, or 0 for none, and holds for later runs. |
 
 A replica signs a tree of at most 2^`max_path_length` answers. With 0, an answer has its own signature, which costs about 20 µs.
 A resent input gets the stored answer, once per datagram. A replica sends at most one notification per request, and one more per second for commands.
 
-| Typical decision, with IPv4 | Headers and tag | Body | Signature | Datagram | To 5 replicas |
-|---|---|---|---|---|---|
-| Up: 8 blocks | 50 | 8 + 20 | | 78 | 390 |
-| Down: 3 runs | 48 | 15 | 64 | 127 | 635 |
+With IPv4, a request for 8 of 600,000 blocks on a connection that is 20 hours old takes 79 bytes, and an answer with 3 runs 125. So a decision with 5 replicas takes 395 up and 625 down.
 
 ### The byte budget
 
@@ -221,14 +221,27 @@ A client is told `link_rate_bit_s` (`VUMARA_LINK_RATE_BIT_S`, by default 1,000,0
 | 3 | The request to the other 2 replicas; their answers; notifications; other repetitions and fetches | A bucket that stays half full |
 
 **Any 5 replicas include 3 correct ones,** so faults cost no failover. The 5 are those whose votes last matched a certificate, nearest first. A replica that missed two decisions gives way to a spare one.
-If the share allows 2,400 bytes per request, all 7 get the request and answer. Above 4,000, `max_path_length` is 4. Below 2,400 but on a link of 32 kbit/s or more, all 7 get the request and 5 answer, since a lost request would cost a second ordering.
+A late or lost datagram must not look like a slow ordering, or resends overload a cell exactly when replicas are attacked.
 
-An unanswered request is resent to all that have not voted, with "send the answer":
+| Link | Get the request | Answer | Send a Receipt | `max_path_length` |
+|---|---|---|---|---|
+| Below 32 kbit/s | 5 | 5 | None | 0 |
+| A share of under 2,400 bytes per request | 7 | 5 | The first and the last to get it | 0 |
+| Under 4,000 | 7 | 7 | The same | 0 |
+| More | 7 | 7 | The same | 4 |
 
-- once, when half of the link's round trip and the answers' transmission time have passed since the second vote arrived; and
-- after the time of a decision without faults plus 150 ms, and then at intervals that double up to 2.5 s.
+The **link time** is its round trip plus the transmission of one request to all. An unanswered request is resent, with a new nonce, to all that have not voted:
+
+| When | Who is asked to answer | Then |
+|---|---|---|
+| A Receipt is missing 40 ms after the link time. A replica whose Receipt is missing twice is not asked for the next. | The same 5 | At that interval |
+| Half a round trip and the answers' transmission have passed since the first vote. | All | After each link time plus 40 ms |
+| The link time, the answers' transmission and 550 ms have passed. | All | From that interval, doubling up to 2.5 s |
 
 The link's round trip is the third lowest of the replicas' handshakes and Challenges, which 2 liars cannot raise above a correct one's.
+
+On GSM-R a decision takes longer than the request period, so the next request is often sent first. The client keeps counting the votes on its last 4 requests, and [rule 11](rules.md#11-permission-to-move) lets it use an earlier one's certificate.
+A replica answers each input that has executed, even if a later one has arrived.
 
 A new request supersedes an unanswered one, unless it would lack a reference height while that one has a height and half of its lifetime left. The older one is then resent, and renews the permission at the link's return.
 

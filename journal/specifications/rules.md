@@ -32,6 +32,14 @@ A requirement, section or zone lies within one area. A single line that crosses 
 | Tickets | Also `rank_floor` |
 | Per closure | Up to 8 tokens: `worker`, `admitted_train?`; the blocks that are vouched for |
 
+## 11. Permission to move
+
+This replaces obligation 2, under which a train whose answers take longer than its request period, and whose path keeps changing, would never get a permission.
+
+> It accepts a certificate unless it has accepted one for a later request. A certified block is usable only if each request since the certified one has retained it, in that direction and with all blocks between it and that request's first. The lifetime counts from the certified request.
+
+It still obeys the restrictions in any certificate.
+
 ## 35. Routes and locks
 
 When a segment of an interlocked block enters a train's `path`, it becomes the block's **route**, in place of any earlier one. Its `rank` is that of rule 25, or 0 for a registration. A retained segment that is reversed reverses the route.
