@@ -29,6 +29,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 
 ## Rules and layout
 
+- [import-safety](import-safety.md): how an import keeps boundaries clear of junctions, what that and its speed limits cost, and what an interlocking needs from it.
 - [grant-validity](grant-validity.md): when a grant's validity starts and ends.
 - [real-time](real-time.md): why report age and the removal wait do not use batch time.
 - [elapsed-time](elapsed-time.md): how a confirmation window ends in real time, also in an outage.

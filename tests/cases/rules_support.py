@@ -166,10 +166,10 @@ def register_train(client: vumara.Client, index: int, path: list) -> vumara.Trai
     return train
 
 
-def import_railjson(arguments, infrastructure: dict) -> dict:
+def import_railjson(arguments, infrastructure: dict, options=()) -> dict:
     """Return the JSON layout that `vumara layout import` makes of `infrastructure`."""
     source, output = (arguments.directory / f"{secrets.token_hex(4)}.json" for _ in range(2))
     source.write_text(json.dumps(infrastructure))
-    command = [arguments.binary, "layout", "import", source, f"--output={output}"]
+    command = [arguments.binary, "layout", "import", source, f"--output={output}", *options]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
     return json.loads(output.read_text())

@@ -1,14 +1,17 @@
-//! Joins pieces into blocks, and finds the links through each block.
+//! Builds the layout of a network.
 
 use vumara_layout::{LayoutBuilder, LayoutError, MAX_LINKS_PER_BLOCK};
 
 use crate::buffer_stops::check_buffer_stops;
-use crate::details::{Walk, derive_details};
+use crate::clearance::ASSUMED_DIVERGENCE_RATIO;
+use crate::details::derive_details;
+use crate::grouping::group_pieces;
 use crate::limits::add_limit_warnings;
+use crate::links::{LinkError, find_links, measure_walk_m};
 use crate::names::NameAllocator;
 use crate::network::{Network, add_warning};
 use crate::pieces::PieceGraph;
-use crate::{Import, ImportOptions, SourceFormat};
+use crate::{Import, ImportOptions, LimitCause, SourceFormat};
 
 pub(crate) fn derive_layout(
     mut network: Network,
@@ -20,8 +23,15 @@ pub(crate) fn derive_layout(
     }
     check_buffer_stops(&mut network, source_format)?;
     let mut graph = PieceGraph::new(&network);
-    let (blocks, piece_blocks) = group_pieces(&graph);
-    let ignored_detectors = remove_inner_detectors(&mut graph, &piece_blocks);
+    let max_link_count = MAX_LINKS_PER_BLOCK.min(options.max_merged_link_count.into());
+    let grouping = group_pieces(&mut graph, &network, max_link_count);
+    for &index in &grouping.fouled_switches {
+        graph.limit_switch(index, options.hazard_speed_kmh);
+        network.report_limit(
+            LimitCause::FoulingBoundary,
+            network.switches[index].name.clone(),
+        );
+    }
 
     let mut builder = LayoutBuilder::default();
     if let Some(origin) = graph.origin {
@@ -55,17 +65,12 @@ pub(crate) fn derive_layout(
         }));
     }
 
-    let mut finder = LinkFinder {
-        graph: &graph,
-        network: &network,
-        visits: vec![Visit::Never; graph.pieces.len()],
-    };
     let mut names = NameAllocator::default();
     let mut link_lengths_m = Vec::new();
-    for pieces in &blocks {
-        let walks = finder.find_links(pieces)?;
-        let lengths_m =
-            (walks.iter()).map(|walk| walk.iter().map(|end| graph.pieces[end / 2].length_m).sum());
+    for pieces in &grouping.blocks {
+        let walks = find_links(&graph, pieces, MAX_LINKS_PER_BLOCK)
+            .map_err(|error| convert_link_error(error, &graph, &network))?;
+        let lengths_m = walks.iter().map(|walk| measure_walk_m(&graph, walk));
         link_lengths_m.extend(lengths_m.clone());
         let length_m = lengths_m.fold(1.0, f64::max);
         let links = Vec::from_iter(walks.iter().map(|walk| {
@@ -107,12 +112,25 @@ pub(crate) fn derive_layout(
     add_warning(
         &mut warnings,
         "detectors that were ignored because they have the same block on both sides",
-        &ignored_detectors,
+        &grouping.inner_detectors,
     );
     add_warning(
         &mut warnings,
         "track ends without a buffer stop, which became boundaries",
         &unprotected_ends,
+    );
+    let assumed_zones = network.fouling_zones.iter().filter(|zone| zone.is_assumed);
+    add_warning(
+        &mut warnings,
+        &format!(
+            "junctions without a geometry to scale, whose legs were assumed to diverge at 1:{ASSUMED_DIVERGENCE_RATIO}"
+        ),
+        &Vec::from_iter(assumed_zones.map(|zone| network.switches[zone.switch_index].name.clone())),
+    );
+    add_warning(
+        &mut warnings,
+        "detectors that were removed to merge the blocks within a junction's clearance",
+        &grouping.merged_detectors,
     );
     add_limit_warnings(&mut warnings, &network.limited_elements, options);
     Ok(Import {
@@ -124,118 +142,13 @@ pub(crate) fn derive_layout(
     })
 }
 
-/// Returns the pieces of each block, and the block index of each piece.
-fn group_pieces(graph: &PieceGraph) -> (Vec<Vec<usize>>, Vec<Option<usize>>) {
-    let mut blocks = Vec::new();
-    let mut piece_blocks = vec![None; graph.pieces.len()];
-    for start in 0..graph.pieces.len() {
-        let mut pieces = Vec::new();
-        let mut stack = vec![start];
-        while let Some(piece) = stack.pop() {
-            if piece_blocks[piece].is_none() {
-                piece_blocks[piece] = Some(blocks.len());
-                pieces.push(piece);
-                let switches = graph.list_switches(piece);
-                stack.extend(
-                    switches
-                        .flat_map(|index| &graph.switch_ports[index])
-                        .map(|end| end / 2),
-                );
-            }
-        }
-        blocks.extend((!pieces.is_empty()).then_some(pieces));
-    }
-    (blocks, piece_blocks)
-}
-
-/// Connects the two sides of each detector that separates nothing, and returns their names.
-fn remove_inner_detectors(graph: &mut PieceGraph, piece_blocks: &[Option<usize>]) -> Vec<String> {
-    let mut names = Vec::new();
-    for end in 0..graph.ends.len() {
-        if let Some(opposite) = graph.ends[end].opposite_end
-            && end < opposite
-            && piece_blocks[end / 2] == piece_blocks[opposite / 2]
-        {
-            graph.connect_ends(end, opposite);
-            names.extend(graph.ends[end].cut_name.clone());
-        }
-    }
-    names
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Visit {
-    Never,
-    OnCurrentWalk,
-    Finished,
-}
-
-struct LinkFinder<'a> {
-    graph: &'a PieceGraph,
-    network: &'a Network,
-    /// Per piece.
-    visits: Vec<Visit>,
-}
-
-impl LinkFinder<'_> {
-    fn create_error(&self, piece: usize, reason: &str) -> LayoutError {
-        LayoutError::new(
-            "track",
-            &self.network.tracks[self.graph.pieces[piece].track_index].name,
-            reason,
-        )
-    }
-
-    fn create_cycle_error(&self, piece: usize) -> LayoutError {
-        self.create_error(piece, "is on a cycle without a detector between two blocks; a ring or reversing loop needs at least 2 detectors")
-    }
-
-    /// Walks from each boundary of a block to every next one.
-    fn find_links(&mut self, pieces: &[usize]) -> Result<Vec<Walk>, LayoutError> {
-        let mut links = Vec::new();
-        let ends = pieces.iter().flat_map(|piece| [2 * piece, 2 * piece + 1]);
-        let mut walk_count = 0;
-        for start in ends.filter(|&end| self.graph.ends[end].connections.is_empty()) {
-            // Each element is the end at which a piece is entered. `None` takes the last piece off
-            // the current walk.
-            let mut stack = vec![Some(start)];
-            let mut walk = Walk::new();
-            while let Some(element) = stack.pop() {
-                let Some(entry) = element else {
-                    let entry = walk.pop().expect("each `None` follows an entry");
-                    self.visits[entry / 2] = Visit::Finished;
-                    continue;
-                };
-                let (piece, exit) = (entry / 2, entry ^ 1);
-                self.visits[piece] = Visit::OnCurrentWalk;
-                walk.push(entry);
-                let connections = &self.graph.ends[exit].connections;
-                // The piece that closes a cycle is on it. The piece that it leads to may be only
-                // the approach to a reversing loop.
-                if (connections.iter()).any(|next| self.visits[next / 2] == Visit::OnCurrentWalk) {
-                    return Err(self.create_cycle_error(piece));
-                }
-                stack.push(None);
-                stack.extend(connections.iter().rev().copied().map(Some));
-                if connections.is_empty() {
-                    // Each link is walked once in each direction.
-                    links.extend((start < exit).then(|| walk.clone()));
-                    walk_count += 1;
-                }
-                if walk_count > 2 * MAX_LINKS_PER_BLOCK {
-                    let reason = format!(
-                        "is in a block with more than {MAX_LINKS_PER_BLOCK} links; add detectors between its switches"
-                    );
-                    return Err(self.create_error(piece, &reason));
-                }
-            }
-        }
-        match pieces
-            .iter()
-            .find(|&&piece| self.visits[piece] == Visit::Never)
-        {
-            Some(&piece) => Err(self.create_cycle_error(piece)),
-            None => Ok(links),
-        }
-    }
+fn convert_link_error(error: LinkError, graph: &PieceGraph, network: &Network) -> LayoutError {
+    let (piece, reason) = match error {
+        LinkError::Cycle(piece) => (piece, "is on a cycle without a detector between two blocks; a ring or reversing loop needs at least 2 detectors".into()),
+        LinkError::TooManyLinks(piece) => (piece, format!(
+            "is in a block with more than {MAX_LINKS_PER_BLOCK} links; add detectors between its switches"
+        )),
+    };
+    let track = &network.tracks[graph.pieces[piece].track_index];
+    LayoutError::new("track", &track.name, reason)
 }

@@ -6,15 +6,13 @@ use vumara_layout::{
     BlockDetails, LinkDetails, MAX_POINTS_PER_CURVE, Point, Switch, SwitchPosition,
 };
 
+use crate::links::Walk;
 use crate::names::NameAllocator;
 use crate::network::{Network, find_lowest_speeds};
-use crate::pieces::{PieceEnd, PieceGraph};
+use crate::pieces::PieceGraph;
 
 /// With the rounding to decimetres, a curve stays within 0.5 m of its source.
 const SIMPLIFICATION_TOLERANCE_M: f64 = 0.4;
-
-/// A way through a block: the end at which it enters each of its pieces.
-pub(crate) type Walk = Vec<PieceEnd>;
 
 /// `walks` are the links of one block. One that is too short for any limit gets `unknown_speed_kmh`.
 pub(crate) fn derive_details(
@@ -115,7 +113,7 @@ fn simplify_polyline(points: &[Point]) -> BTreeSet<usize> {
     kept_indexes
 }
 
-fn compute_chord_distance_m(point: Point, [start, end]: [Point; 2]) -> f64 {
+pub(crate) fn compute_chord_distance_m(point: Point, [start, end]: [Point; 2]) -> f64 {
     let project = |it: Point| {
         (it.x_m - start.x_m) * (end.x_m - start.x_m) + (it.y_m - start.y_m) * (end.y_m - start.y_m)
     };

@@ -1,8 +1,8 @@
 //! Converts OSRD RailJSON and OpenStreetMap PBF files to layouts.
 //!
 //! Each reader produces a `Network` of tracks, switches and detectors. `pieces` cuts its tracks at
-//! the detectors, and `blocks` joins the pieces into blocks and enumerates their links. `details`
-//! adds curves, line speeds and switches. The result does not depend on the order of the source.
+//! the detectors, and `grouping` joins the pieces into blocks that contain the fouling zones of
+//! `clearance`. `blocks` builds the layout from their `links` and `details`. The result does not depend on the order of the source.
 //!
 //! A link's curve stays within 0.5 m of the source's geometry. A segment's line speed is the lowest
 //! that the source states on any part of it, in its direction, or that of `limits`. A warning gives
@@ -10,8 +10,11 @@
 
 mod blocks;
 mod buffer_stops;
+mod clearance;
 mod details;
+mod grouping;
 mod limits;
+mod links;
 mod names;
 mod network;
 mod osm;
@@ -22,7 +25,9 @@ use std::io::Read;
 use std::path::Path;
 
 use serde::Deserialize;
-use vumara_layout::{BINARY_MAGIC, FileError, FormatError, Layout, LayoutError, parse_json};
+use vumara_layout::{
+    BINARY_MAGIC, FileError, FormatError, Layout, LayoutError, MAX_LINKS_PER_BLOCK, parse_json,
+};
 
 pub use limits::{LimitCause, LimitedElements};
 
@@ -37,6 +42,8 @@ pub struct ImportOptions {
     pub unknown_speed_kmh: u16,
     /// The highest line speed over a hazard that no authority rule protects.
     pub hazard_speed_kmh: u16,
+    /// The most links of a block that is merged from several, to remove a fouling boundary.
+    pub max_merged_link_count: u16,
 }
 
 impl Default for ImportOptions {
@@ -46,6 +53,7 @@ impl Default for ImportOptions {
             max_block_length_m: 500,
             unknown_speed_kmh: 20,
             hazard_speed_kmh: 20,
+            max_merged_link_count: MAX_LINKS_PER_BLOCK as u16,
         }
     }
 }

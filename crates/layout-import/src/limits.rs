@@ -41,6 +41,8 @@ pub enum LimitCause {
     IncompleteJunction,
     /// A switch with a position that connects nothing.
     OpenSwitchPosition,
+    /// A junction with a boundary at which a train can obstruct another leg.
+    FoulingBoundary,
 }
 
 /// By cause, the source's identifiers of the elements that limit a speed.
@@ -62,6 +64,7 @@ impl LimitCause {
             Self::UnusedTrack => "tracks that are marked as out of use",
             Self::IncompleteJunction => "switches and crossings with only 2 legs in the import",
             Self::OpenSwitchPosition => "derailers, bridges and other switches that can be open",
+            Self::FoulingBoundary => "junctions with a boundary inside their clearance",
         }
     }
 }
@@ -79,13 +82,6 @@ impl SpeedLimit {
 impl Network {
     pub fn report_limit(&mut self, cause: LimitCause, name: String) {
         self.limited_elements.entry(cause).or_default().insert(name);
-    }
-
-    /// Limits every link over the switch `index`.
-    pub fn limit_switch(&mut self, index: usize, speed_kmh: u16) {
-        for position in &mut self.switches[index].positions {
-            position.speed_kmh = Some(position.speed_kmh.map_or(speed_kmh, |it| it.min(speed_kmh)));
-        }
     }
 }
 

@@ -4,6 +4,7 @@ pub(crate) use vumara_layout::Coordinate;
 use vumara_layout::MAX_LINE_SPEED_KMH;
 
 use crate::LimitedElements;
+use crate::clearance::FoulingZone;
 
 /// The most tracks that meet in one switch. A large turntable has about 50.
 pub(crate) const MAX_PORTS_PER_SWITCH: usize = 64;
@@ -118,6 +119,7 @@ impl Position {
 pub(crate) struct Network {
     pub tracks: Vec<Track>,
     pub switches: Vec<Switch>,
+    pub fouling_zones: Vec<FoulingZone>,
     pub warnings: Vec<String>,
     pub limited_elements: LimitedElements,
 }

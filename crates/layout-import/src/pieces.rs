@@ -24,13 +24,20 @@ pub(crate) type PieceEnd = usize;
 
 pub(crate) struct Piece {
     pub track_index: usize,
-    pub length_m: f64,
+    /// Its positions on the track.
+    pub range_m: std::ops::Range<f64>,
     /// Indexes into the track's `station_points`.
     pub station_points: std::ops::Range<usize>,
     /// The points of the track's geometry between the two ends. `None` without a usable geometry.
     pub inner_points: Option<Vec<Point>>,
     /// Along the track, and against it.
     pub speeds_kmh: SpeedPair,
+}
+
+impl Piece {
+    pub fn get_length_m(&self) -> f64 {
+        self.range_m.end - self.range_m.start
+    }
 }
 
 #[derive(Default)]
@@ -49,6 +56,8 @@ pub(crate) struct EndDetails {
 pub(crate) struct PieceGraph {
     pub pieces: Vec<Piece>,
     pub ends: Vec<EndDetails>,
+    /// Per track end. Only the values of ports are valid.
+    pub outer_ends: Vec<PieceEnd>,
     /// Per switch.
     pub switch_ports: Vec<Vec<PieceEnd>>,
     /// For two ends that a switch connects, in either order: its first position that does.
@@ -97,6 +106,7 @@ impl PieceGraph {
                 }
             }
         }
+        graph.outer_ends = outer_ends;
         graph
     }
 
@@ -105,7 +115,15 @@ impl PieceGraph {
         (self.ends[2 * piece..2 * piece + 2].iter()).filter_map(|end| end.switch_index)
     }
 
-    pub fn connect_ends(&mut self, first: PieceEnd, second: PieceEnd) {
+    /// Limits every link that passes the switch `index`, or ends at it.
+    pub fn limit_switch(&mut self, index: usize, speed_kmh: u16) {
+        for end in &self.switch_ports[index] {
+            let piece = &mut self.pieces[end / 2];
+            piece.speeds_kmh = find_lowest_speeds([piece.speeds_kmh, [Some(speed_kmh); 2]]);
+        }
+    }
+
+    fn connect_ends(&mut self, first: PieceEnd, second: PieceEnd) {
         for (from, to) in [(first, second), (second, first)] {
             if !self.ends[from].connections.contains(&to) {
                 self.ends[from].connections.push(to);
@@ -172,7 +190,7 @@ impl PieceGraph {
                 .filter(|limit| limit.range_m.start < end_m && start_m < limit.range_m.end);
             self.pieces.push(Piece {
                 track_index,
-                length_m: end_m - start_m,
+                range_m: start_m..end_m,
                 station_points,
                 inner_points,
                 speeds_kmh: find_lowest_speeds(speed_limits.map(|limit| limit.speeds_kmh)),

@@ -726,3 +726,92 @@ fn an_unknown_field_of_the_infrastructure_is_reported() {
     document["flood_gates"] = json!([{"track": "A"}]);
     assert_limited(&document, [180; 6], "unknown fields", "flood_gates");
 }
+
+/// A turnout at 180 km/h, with the detectors `positions_m` on B1. Its legs diverge at 1 in `ratio`.
+fn create_drawn_turnout(ratio: Option<f64>, positions_m: &[f64]) -> Value {
+    let mut document = create_point_switch();
+    let tracks = ["A", "B1", "B2"];
+    let sections = tracks.map(|track| create_speed_section(50.0, track, [0.0, 1000.0], "BOTH"));
+    document["speed_sections"] = sections.into();
+    if let Some(ratio) = ratio {
+        for (index, (x, y)) in [(-1.0, 0.0), (1.0, 0.0), (1.0, 1.0 / ratio)]
+            .into_iter()
+            .enumerate()
+        {
+            document["track_sections"][index]["geo"] =
+                json!({"coordinates": [[0, 0], [0.009 * x, 0.009 * y]]});
+        }
+    }
+    document["detectors"].as_array_mut().unwrap().remove(1);
+    for position in positions_m {
+        let detector = json!({"id": format!("d{position}"), "track": "B1", "position": position});
+        append_record(&mut document, "detectors", detector);
+    }
+    document
+}
+
+#[test]
+fn a_fouling_detector_is_removed_unless_that_costs_a_track_for_a_train() {
+    let removal = r#"clearance: 1, for example "d30""#;
+    let limit = r#"inside their clearance, limited to --hazard-speed-kmh=20: 1, for example "S""#;
+    for (ratio, positions_m, expected_block_count, expected_kmh, expected_warning) in [
+        (Some(18.0), &[72.0][..], 4, 180, ""),
+        (Some(18.0), &[30.0, 90.0], 4, 180, removal),
+        (Some(18.0), &[66.0], 4, 20, limit),
+        (Some(5.0), &[30.0, 90.0], 5, 180, ""),
+        (
+            None,
+            &[40.0],
+            4,
+            180,
+            r#"diverge at 1:9: 1, for example "S""#,
+        ),
+        (None, &[30.0], 4, 20, limit),
+    ] {
+        let import = import_document(&create_drawn_turnout(ratio, positions_m)).unwrap();
+        let layout = &import.layout;
+        let segments = layout.block_segments(layout.find_block("S").unwrap());
+        let speeds_kmh = Vec::from_iter(segments.map(|it| layout.segment_line_speed_kmh(it)));
+        let context = format!(
+            "ratio={ratio:?}, positions_m={positions_m:?}, {:?}",
+            import.warnings
+        );
+        assert_eq!(
+            (layout.block_count(), speeds_kmh),
+            (expected_block_count, vec![Some(expected_kmh); 4]),
+            "{context}"
+        );
+        let is_reported = import
+            .warnings
+            .iter()
+            .any(|it| it.ends_with(expected_warning));
+        assert_eq!(
+            import.warnings.concat().contains("clearance"),
+            [removal, limit].contains(&expected_warning),
+            "{context}"
+        );
+        assert!(is_reported || expected_warning.is_empty(), "{context}");
+    }
+}
+
+#[test]
+fn no_merged_block_exceeds_the_limit_of_its_links() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(
+        &file,
+        create_drawn_turnout(Some(18.0), &[30.0, 90.0]).to_string(),
+    )
+    .unwrap();
+    for (max_merged_link_count, expected_block_count) in [(0, 5), (1, 5), (2, 4)] {
+        let options = ImportOptions {
+            max_merged_link_count,
+            ..ImportOptions::default()
+        };
+        let import = import_layout(file.path(), &options).unwrap();
+        assert_eq!(import.layout.block_count(), expected_block_count);
+        assert_eq!(
+            import.limited_elements.is_empty(),
+            expected_block_count == 4
+        );
+    }
+}

@@ -404,20 +404,31 @@ fn long_distance_routes_cross_the_borders_between_hubs() {
 #[ignore = "needs ../shared/layouts"]
 fn found_routes_cross_the_borders_of_cologne() {
     let path = files::find_third_party_file("cologne-railway.osm.pbf");
-    let layout = (import_layout(&path, &ImportOptions::default()).unwrap()).layout;
-    let train_count = count_train_capacity(&layout).unwrap().div_ceil(8);
-    let assignment = Assignment::from_weights(&layout, &[1; 3]).unwrap();
-    let network = layout.partition(&assignment).unwrap().network;
-    let plan = Arc::new(Plan::for_network(&network.merge(&[]).unwrap(), train_count, 1).unwrap());
-    let divided = Model::for_region(&plan, plan.split_regions(1).remove(0), 5.0).run(600);
-    let whole = Model::new(layout, train_count, 5.0).run(600);
-    assert_eq!(
-        (divided.collision_count, divided.deadlocked_train_count),
-        (0, 0)
-    );
-    assert!(divided.border_crossing_count > 200, "{divided:?}");
-    assert!(
-        divided.distance_m * 10 > whole.distance_m * 9,
-        "{divided:?} {whole:?}"
-    );
+    let unmerged = ImportOptions {
+        max_merged_link_count: 0,
+        ..ImportOptions::default()
+    };
+    // Merged blocks give other borders and routes.
+    for (options, min_crossing_count) in [(unmerged, 200), (ImportOptions::default(), 150)] {
+        let layout = (import_layout(&path, &options).unwrap()).layout;
+        let train_count = count_train_capacity(&layout).unwrap().div_ceil(8);
+        let assignment = Assignment::from_weights(&layout, &[1; 3]).unwrap();
+        let network = layout.partition(&assignment).unwrap().network;
+        let plan =
+            Arc::new(Plan::for_network(&network.merge(&[]).unwrap(), train_count, 1).unwrap());
+        let divided = Model::for_region(&plan, plan.split_regions(1).remove(0), 5.0).run(600);
+        let whole = Model::new(layout, train_count, 5.0).run(600);
+        assert_eq!(
+            (divided.collision_count, divided.deadlocked_train_count),
+            (0, 0)
+        );
+        assert!(
+            divided.border_crossing_count > min_crossing_count,
+            "{divided:?}"
+        );
+        assert!(
+            divided.distance_m * 10 > whole.distance_m * 9,
+            "{divided:?} {whole:?}"
+        );
+    }
 }

@@ -40,6 +40,9 @@ pub enum Arguments {
         /// The highest line speed over derailers, level crossings and the other hazards that the warnings name
         #[arg(long, value_name = "KMH", default_value_t = ImportOptions::default().hazard_speed_kmh)]
         hazard_speed_kmh: u16,
+        /// The most links of a block that is merged to remove a boundary within a junction's clearance. 0 merges none, and limits the speed instead
+        #[arg(long, value_name = "N", default_value_t = ImportOptions::default().max_merged_link_count)]
+        max_merged_link_count: u16,
     },
     /// Validate a layout or a network of areas, and print its counts
     Check {
@@ -102,6 +105,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             max_block_length_m,
             unknown_speed_kmh,
             hazard_speed_kmh,
+            max_merged_link_count,
         } => {
             let import = import_layout(
                 &file,
@@ -110,6 +114,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
                     max_block_length_m,
                     unknown_speed_kmh,
                     hazard_speed_kmh,
+                    max_merged_link_count,
                 },
             )?;
             ensure!(

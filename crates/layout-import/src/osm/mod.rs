@@ -1,8 +1,9 @@
 //! Reads OpenStreetMap PBF. The map has almost no detectors, so they are synthesized.
 //!
 //! - **Track:** Ways with `railway=rail`, or `--railway-types`, cut at absent nodes
-//! - **Detectors:** 25 m from junctions, at main signals and mapped detectors 40 m from any other,
-//!   and at most `--max-block-length-m` (500) apart
+//! - **Detectors:** Beyond the clearance of junctions and at least 25 m from them, at main signals
+//!   and mapped detectors 40 m from any other, and at most `--max-block-length-m` (500) apart
+//!   outside junctions
 //! - **Turnouts and double slips:** Legs connect if they turn by at most 60°, or 30° without
 //!   `railway=switch`. A turnout has the positions `left` and `right`. Consecutive nodes at a
 //!   junction's position count as one.
@@ -35,6 +36,7 @@
 
 mod coincident_nodes;
 mod copies;
+mod detectors;
 mod hazards;
 mod junction;
 mod reader;

@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use vumara_layout::Layout;
@@ -188,4 +190,96 @@ fn a_switch_that_is_mapped_as_two_nodes_at_one_position_has_its_links() {
         let layout = import_map(&nodes, &[&[1, 0, 4], &[5, 0], &[4, 2], &[4, 3]]).layout;
         assert_eq!(layout.digest(), expected.digest());
     }
+}
+
+/// Returns the least distance between two boundaries of the block `node/0`.
+fn measure_boundary_spacing_m(layout: &Layout) -> f64 {
+    let segments = layout.block_segments(layout.find_block("node/0").unwrap());
+    let entries = BTreeSet::from_iter(segments.map(|it| layout.segment_entry(it)));
+    let points = Vec::from_iter(entries.iter().map(|&it| layout.boundary_position(it)));
+    let pairs = (0..points.len()).flat_map(|second| (0..second).map(move |first| [first, second]));
+    let pairs = pairs.map(|pair| pair.map(|index| points[index]));
+    (pairs.map(|[a, b]| (a.x_m - b.x_m).hypot(a.y_m - b.y_m))).fold(f64::MAX, f64::min)
+}
+
+#[test]
+fn boundaries_lie_6_m_beyond_the_clearance_point_of_every_junction() {
+    for ratio in [7.0, 9.0, 18.5, 42.0] {
+        for (kind, ways) in [
+            (NodeKind::Switch, &[&[1, 0, 2][..], &[0, 3]]),
+            (NodeKind::Crossing, &[&[1, 0, 2], &[4, 0, 3]]),
+            (NodeKind::DoubleSlip, &[&[1, 0, 2], &[4, 0, 3]]),
+        ] {
+            let y = 4.0 / ratio;
+            let nodes = [
+                (0.0, 0.0, kind),
+                (-4.0, 0.0, PLAIN),
+                (4.0, 0.0, PLAIN),
+                (4.0, y, PLAIN),
+                (-4.0, -y, PLAIN),
+            ];
+            let spacing_m = measure_boundary_spacing_m(&import_map(&nodes, ways).layout);
+            // Positions are rounded to 0.1 m, and detectors to the next metre along the track.
+            let expected = 3.4 + 6.0 / ratio..3.7 + 7.0 / ratio;
+            assert!(
+                expected.contains(&spacing_m),
+                "ratio={ratio}, spacing_m={spacing_m}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_crossover_is_one_block_unless_a_boundary_clears_both_tracks() {
+    for (spacing_m, expected_link_count) in [(4.5, 3), (9.0, 2)] {
+        let (x, y) = (9.0 * spacing_m / 111.0, spacing_m / 111.0);
+        let positions = [
+            (0.0, 0.0),
+            (-3.0, 0.0),
+            (3.0, 0.0),
+            (x, y),
+            (-3.0, y),
+            (3.0, y),
+        ];
+        let import = import_map(
+            &positions.map(|(x, y)| (x, y, PLAIN)),
+            &[&[1, 0, 2], &[4, 3, 5], &[0, 3]],
+        );
+        let block = import.layout.find_block("node/0").unwrap();
+        assert_eq!(import.layout.block_links(block).len(), expected_link_count);
+        assert!(measure_boundary_spacing_m(&import.layout) > 3.5);
+        assert!(!import.warnings.concat().contains("inside their clearance"));
+    }
+}
+
+#[test]
+fn a_stub_within_the_clearance_belongs_to_its_turnout() {
+    let positions = [(0.0, 0.0), (-3.0, 0.0), (3.0, 0.0), (0.2, 0.02)];
+    let layout = import_map(
+        &positions.map(|(x, y)| (x, y, PLAIN)),
+        &[&[1, 0, 2], &[0, 3]],
+    )
+    .layout;
+    assert_eq!(layout.block_count(), 3);
+}
+
+#[test]
+fn legs_that_stay_too_close_are_reported() {
+    let positions = [
+        (0.0, 0.0),
+        (-3.0, 0.0),
+        (9.0, 0.0),
+        (0.3, 0.02),
+        (9.0, 0.02),
+    ];
+    let import = import_map(
+        &positions.map(|(x, y)| (x, y, PLAIN)),
+        &[&[1, 0, 2], &[0, 3, 4]],
+    );
+    let is_expected = |it: &String| it.contains("inside their clearance") && it.contains("node/0");
+    assert!(
+        import.warnings.iter().any(is_expected),
+        "{:?}",
+        import.warnings
+    );
 }

@@ -5,19 +5,16 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use vumara_layout::LayoutError;
 
 use super::coincident_nodes::find_junction_aliases;
+use super::detectors::add_detectors;
 use super::junction::{Junction, Leg, LegPair};
 use super::reader::{Map, NodeKind};
 use super::track_limits::{TrackLimiter, WayUse};
 use crate::ImportOptions;
+use crate::clearance::find_fouling_zones;
 use crate::network::{
     Cut, MAX_PORTS_PER_SWITCH, Network, Position, StationPoint, Switch, Track, TrackEnd,
     accumulate_distances_m, add_warning,
 };
-
-/// The distance of a detector from its switch.
-const SWITCH_CLEARANCE_M: f64 = 25.0;
-/// A signal this close to another detector gets none of its own.
-const MIN_DETECTOR_SPACING_M: f64 = 40.0;
 
 /// Consecutive nodes of a way that are further apart include one with wrong coordinates.
 const MAX_EDGE_LENGTH_M: f64 = 100_000.0;
@@ -56,6 +53,7 @@ pub(super) fn build_network(
     }
     // By the node at which a track ends, and by its next node.
     let mut track_ends: BTreeMap<i64, HashMap<i64, TrackEnd>> = BTreeMap::new();
+    let mut signal_positions_m = Vec::new();
     let mut visited_edges = HashSet::new();
     // After the tracks between junctions, only rings remain. Each starts at any of its nodes.
     let (junctions, other_nodes): (Vec<i64>, Vec<i64>) = graph
@@ -81,9 +79,9 @@ pub(super) fn build_network(
                 let track_end = 2 * network.tracks.len() + side;
                 track_ends.entry(from).or_default().insert(to, track_end);
             }
-            network
-                .tracks
-                .push(graph.create_track(edge.ways[0].way, &nodes, max_block_length_m));
+            let (track, positions_m) = graph.create_track(edge.ways[0].way, &nodes);
+            network.tracks.push(track);
+            signal_positions_m.push(positions_m);
             limiter.limit_last_track(&mut network, &nodes, &graph.list_edge_ways(&nodes));
         }
     }
@@ -107,6 +105,8 @@ pub(super) fn build_network(
             positions,
         });
     }
+    network.fouling_zones = find_fouling_zones(&network);
+    add_detectors(&mut network, &signal_positions_m, max_block_length_m);
     let description = "junctions with turns that the map does not determine, which were omitted";
     add_warning(&mut network.warnings, description, &incomplete_junctions);
     let nodes = (graph.edges.keys()).filter(|node| map.nodes[node].has_unclear_speed);
@@ -285,7 +285,8 @@ impl<'a> Graph<'a> {
         }))
     }
 
-    fn create_track(&self, way: i64, nodes: &[i64], max_block_length_m: f64) -> Track {
+    /// Returns the track without detectors, and the positions of its signals and mapped detectors.
+    fn create_track(&self, way: i64, nodes: &[i64]) -> (Track, Vec<f64>) {
         let geometry: Vec<_> = nodes
             .iter()
             .map(|node| self.map.nodes[node].coordinate)
@@ -295,34 +296,15 @@ impl<'a> Graph<'a> {
             let nodes = nodes.iter().zip(distances_m.iter().copied());
             nodes.filter(move |(node, _)| self.map.nodes[node].kind == kind)
         };
-        let ends = [nodes[0], nodes[nodes.len() - 1]];
-        let length_m = distances_m[nodes.len() - 1].max(1.0);
-        let has_switch = ends.map(|node| self.edges[&node].len() > 1);
-        let mut positions_m = place_switch_detectors(length_m, has_switch, ends[0] == ends[1]);
-        let fixed_positions_m = [&positions_m[..], &[0.0, length_m]].concat();
-        for (_, position_m) in list_nodes(NodeKind::Detector) {
-            // Signals come in ascending order, so the last one that was added is the nearest.
-            let mut others_m = fixed_positions_m.iter().chain(positions_m.last());
-            if others_m.all(|other_m| (other_m - position_m).abs() >= MIN_DETECTOR_SPACING_M) {
-                positions_m.push(position_m);
-            }
-        }
-        subdivide_gaps(&mut positions_m, length_m, max_block_length_m);
-
-        let name = format!("way/{way}");
-        let detectors = positions_m.into_iter().map(|position_m| Cut {
-            name: format!("{name}@{position_m:.0}"),
-            position_m,
-            is_buffer_stop: false,
-        });
+        let signal_positions_m = list_nodes(NodeKind::Detector).map(|it| it.1).collect();
         let buffer_stops = list_nodes(NodeKind::BufferStop).map(|(node, position_m)| Cut {
             name: format!("node/{node}"),
             position_m,
             is_buffer_stop: true,
         });
-        Track {
+        let track = Track {
             speed_limits: Vec::new(),
-            cuts: detectors.chain(buffer_stops).collect(),
+            cuts: buffer_stops.collect(),
             station_points: list_nodes(NodeKind::Station)
                 .map(|(node, position_m)| StationPoint {
                     position_m,
@@ -330,10 +312,11 @@ impl<'a> Graph<'a> {
                     is_platform: true,
                 })
                 .collect(),
-            name,
-            length_m,
+            name: format!("way/{way}"),
+            length_m: distances_m[nodes.len() - 1].max(1.0),
             geometry,
-        }
+        };
+        (track, signal_positions_m)
     }
 }
 
@@ -354,34 +337,4 @@ fn check_edge_length(map: &Map, way: i64, nodes: [i64; 2]) -> Result<(), LayoutE
         MAX_EDGE_LENGTH_M / 1000.0
     );
     Err(LayoutError::new("way", way, reason))
-}
-
-/// Separates every switch from every other one, and a loop from its own switch.
-fn place_switch_detectors(length_m: f64, has_switch: [bool; 2], is_loop: bool) -> Vec<f64> {
-    let switch_count = has_switch.iter().filter(|&&value| value).count();
-    if length_m >= switch_count as f64 * SWITCH_CLEARANCE_M + MIN_DETECTOR_SPACING_M {
-        let positions_m = [SWITCH_CLEARANCE_M, length_m - SWITCH_CLEARANCE_M]
-            .into_iter()
-            .zip(has_switch);
-        positions_m
-            .filter_map(|(position_m, has_switch)| has_switch.then_some(position_m))
-            .collect()
-    } else if is_loop {
-        vec![length_m / 3.0, 2.0 * length_m / 3.0]
-    } else {
-        Vec::from_iter((switch_count > 0).then_some(length_m / 2.0))
-    }
-}
-
-/// Adds evenly spaced positions until no gap exceeds `max_gap_m`.
-fn subdivide_gaps(positions_m: &mut Vec<f64>, length_m: f64, max_gap_m: f64) {
-    positions_m.sort_by(f64::total_cmp);
-    let limits_m = [&[0.0], &positions_m[..], &[length_m]].concat();
-    for pair in limits_m.windows(2) {
-        let gap_m = pair[1] - pair[0];
-        let part_count = (gap_m / max_gap_m).ceil();
-        positions_m.extend(
-            (1..part_count as u32).map(|index| pair[0] + gap_m * f64::from(index) / part_count),
-        );
-    }
 }

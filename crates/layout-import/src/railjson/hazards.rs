@@ -31,11 +31,12 @@ impl Converter<'_> {
             self.network.report_limit(cause, crossing.id.clone());
         }
         for index in 0..self.network.switches.len() {
-            let switch = &self.network.switches[index];
+            let switch = &mut self.network.switches[index];
             if switch.positions.iter().any(|it| it.connections.is_empty()) {
+                (switch.positions.iter_mut()).for_each(|it| it.speed_kmh = Some(speed_kmh));
+                let name = switch.name.clone();
                 self.network
-                    .report_limit(LimitCause::OpenSwitchPosition, switch.name.clone());
-                self.network.limit_switch(index, speed_kmh);
+                    .report_limit(LimitCause::OpenSwitchPosition, name);
             }
         }
         Ok(())

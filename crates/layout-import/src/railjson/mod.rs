@@ -6,6 +6,7 @@
 //! 1. Tracks are cut at detectors and buffer stops. Track behind a terminal buffer stop is
 //!    discarded.
 //! 2. Pieces joined by switches form a block. A ring or reversing loop needs 2 detectors.
+//!    Blocks are merged where a detector lies within the clearance of a junction.
 //! 3. Each walk between boundaries is a link, and the longest gives the block's length.
 //!
 //! Built-in and declared switch types are supported, with up to 64 ports. A block is named after
@@ -37,6 +38,7 @@ use serde::de::IgnoredAny;
 use vumara_layout::{FormatError, LayoutError, parse_json, sanitize_name};
 
 use crate::ImportOptions;
+use crate::clearance::find_fouling_zones;
 use crate::network::{
     Coordinate, Cut, MAX_PORTS_PER_SWITCH, Network, Position, StationPoint, Switch, Track,
     TrackEnd, add_warning,
@@ -221,6 +223,7 @@ pub(crate) fn read_network(
     add_warning(&mut network.warnings, description, &unknown_fields);
     (network.switches)
         .sort_by(|left, right| (&left.name, &left.ports).cmp(&(&right.name, &right.ports)));
+    network.fouling_zones = find_fouling_zones(&network);
     Ok(network)
 }
 
