@@ -71,4 +71,4 @@ the current execution drives it. A copy of the types and of execution, as for ve
 - **The frozen rules have no monitor and no diversity.** With `vumara upgrade`, the old program executes every batch up to the last tick, so that matters only if all replicas are stopped and replaced,
   and for the audit and `recover`. The remedy would be four frozen implementations and a monitor per release, about 20,000 lines, to vote on a few seconds of batches. No defect is known that it would mask.
 
-`checker/tests/test_previous_release.py` upgrades the real program of 0.4.0 under load, and replays its observer's log to a checkpoint of version 5.
+That copy is gone: see [one-replay](one-replay.md).

@@ -13,10 +13,11 @@ import shutil
 import subprocess
 import tempfile
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-PREVIOUS_RELEASE_COMMIT = "17b849f0e4105f6156670b5560d7c12fe2880665"  # 0.4.0
+PREVIOUS_RELEASE_COMMIT = "0053cc9095651bb9579d12244de554ecefe52abd"  # 0.5.0
 PROGRAMS = ["vumara", "vumara-harness"]
 # An example gives the dependencies the features of the tests' build. Only ticks need speed.
 TEST_OPTIONS = [
@@ -37,8 +38,8 @@ def write_patched_source(directory: Path) -> None:
     subprocess.run([*command, "--no-backup-if-mismatch"], cwd=directory, check=True)
 
 
-def write_previous_source(directory: Path) -> None:
-    command = ["git", "archive", PREVIOUS_RELEASE_COMMIT, "crates", "Cargo.toml", "Cargo.lock"]
+def extract_source(commit: str, directory: Path) -> None:
+    command = ["git", "archive", commit, "crates", "checker", "Cargo.toml", "Cargo.lock"]
     archive = subprocess.run(command, cwd=REPOSITORY, check=True, stdout=subprocess.PIPE).stdout
     subprocess.run(["tar", "--extract"], cwd=directory, check=True, input=archive)
 
@@ -87,6 +88,7 @@ if __name__ == "__main__":
     parser.add_argument("--previous", action="store_true", help="build the previous release")
     arguments = parser.parse_args()
     if arguments.previous:
-        print(build_second_release(arguments.release, "previous-release", write_previous_source))
+        write_source = partial(extract_source, PREVIOUS_RELEASE_COMMIT)
+        print(build_second_release(arguments.release, "previous-release", write_source))
     else:
         print(build_second_release(arguments.release, "second-release", write_patched_source))

@@ -9,8 +9,6 @@ from pathlib import Path
 
 from local_cluster import REPOSITORY, SHOULD_CHECK_DEADLINES, TIMEOUT_S, build_programs
 
-from checker.check import check_history
-
 SCENARIO = """
 duration_s = 20
 drain_s = 120
@@ -50,18 +48,39 @@ def read_started_version(program, replica_directory):
             replica.kill()
 
 
+# A checker lists only its first violations, which could all be at heights that it cannot judge.
+PYTHON_CHECK = """
+import json, checker.model, checker.check, pathlib, sys
+checker.model.MAX_LISTED_VIOLATION_COUNT = 10**9
+history = checker.check.check_history(pathlib.Path(sys.argv[1]), has_operators=True)
+print(json.dumps(history.violations))
+"""
+
+
+def list_violations(source_directory, harness, run_directory, history_file):
+    """Run both checkers of the release whose source and harness are given."""
+    report_file = run_directory / "check.json"
+    report_file.unlink(missing_ok=True)
+    subprocess.run([harness, "check", run_directory / "history", f"--report={report_file}"])
+    command = [sys.executable, "-c", PYTHON_CHECK, history_file]
+    violations = json.loads(subprocess.check_output(command, cwd=source_directory))
+    if not SHOULD_CHECK_DEADLINES:
+        violations = [it for it in violations if not it.startswith("deadline")]
+    return violations + json.loads(report_file.read_text())["violations"]
+
+
 def select_violations(violations, is_checked_height):
     """Each version's checker knows only its own rules, but some promises need no rule."""
     return [
         violation
         for violation in violations
-        if violation.lower().startswith(("certificate", "exclusion", "order"))
+        if violation.lower().startswith(("certificate", "deadline", "exclusion", "order"))
         or not (match := re.search(r"\bheight=(\d+)", violation))
         or is_checked_height(int(match[1]))
     ]
 
 
-def test_upgrade_keeps_every_safety_promise_and_the_audit_log(tmp_path, monkeypatch):
+def test_upgrade_keeps_every_safety_promise_and_the_audit_log(tmp_path):
     command = [sys.executable, REPOSITORY / "scripts/build_second_release.py", "--previous"]
     previous = Path(subprocess.check_output(command, text=True).strip())
     current = Path(build_programs()["vumara"])
@@ -95,11 +114,11 @@ def test_upgrade_keeps_every_safety_promise_and_the_audit_log(tmp_path, monkeypa
         # The old harness takes a replica that is starting the new program for down, and ends.
         versions[6] = read_started_version(previous / "vumara", directory / "replica-6")
     assert versions == [version] * 7
-    # The old checker lists the lowest heights first, but this one could list only ignored ones.
-    monkeypatch.setattr("checker.model.MAX_LISTED_VIOLATION_COUNT", 10**9)
-    history = check_history(tmp_path / "history.jsonl", has_operators=True)
-    violations = [it for it in history.violations if not it.startswith("deadline")]
-    assert "deadline" not in history.violation_counts or not SHOULD_CHECK_DEADLINES
+    source = previous.parent.parent / "previous-release" / "source"
+    files = directory.parent, tmp_path / "history.jsonl"
+    violations = list_violations(source, previous / "vumara-harness", *files)
+    assert select_violations(violations, lambda height: height <= upgrade_height) == []
+    violations = list_violations(REPOSITORY, current.with_name("vumara-harness"), *files)
     assert select_violations(violations, lambda height: height > upgrade_height) == []
 
     # The first segment replays under the frozen rules, to a checkpoint of the current ones.

@@ -191,22 +191,6 @@ impl ChangeLog {
         });
     }
 
-    /// Appends a change that the rules of an earlier release have applied.
-    pub fn append_converted(
-        &mut self,
-        change: &Change,
-        link: Link,
-        signed_link: Option<SignedLink>,
-    ) {
-        let bytes = Arc::new(change.encode());
-        self.changes.push(AppliedChange {
-            link,
-            activation_height: None,
-            signed_link,
-            bytes,
-        });
-    }
-
     /// Verifies the links from `initial` on.
     pub fn verify_chain(&self, initial: &Arc<Cluster>) -> Result<Chain, String> {
         let mut chain = Chain::new(initial.clone());

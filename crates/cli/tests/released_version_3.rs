@@ -167,7 +167,7 @@ fn the_replay_reproduces_each_stored_snapshot_and_every_implementation_converts_
     images.dedup();
     assert_eq!(
         Vec::from_iter(images.iter().map(read_snapshot_version)),
-        [Some(5)]
+        [Some(*vumara_execution::STATE_VERSIONS.end())]
     );
 }
 

@@ -199,7 +199,7 @@ mod tests {
             let bytes = fs::read(path.path().join(format!("snapshot-{:020}", 0))).unwrap();
             //  The file's trailer starts with the magic and the version.
             let trailer = &bytes[image.bytes.len() + BATCH_ID_BYTES..];
-            assert_eq!(trailer[..8], *b"VMRA\x05\0\0\0");
+            assert_eq!(trailer[..8], *b"VMRA\x06\0\0\0");
         }
     }
 }

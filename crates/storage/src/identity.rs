@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 /// The version of every format in a data directory. Version 2 added kinds of log records. Version 3
 /// fills unwritten log sectors, and an older log reaches it once its segments are pruned. Version 4 has
 /// sets, batches and snapshots of that version.
-pub const FORMAT_VERSION: u32 = 5;
+pub const FORMAT_VERSION: u32 = 6;
 
 /// The owner of a data directory.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -86,12 +86,12 @@ fn a_directory_of_another_cluster_epoch_or_replica_is_refused() {
 #[test]
 fn a_newer_format_version_is_refused() {
     let parent = tempfile::tempdir().unwrap();
-    let mut metadata = b"any payload VMRA\x06\0\0\0".to_vec();
+    let mut metadata = b"any payload VMRA\x07\0\0\0".to_vec();
     metadata.extend(xxhash_rust::xxh3::xxh3_128(&metadata).to_le_bytes());
     fs::write(parent.path().join("metadata"), metadata).unwrap();
     assert!(matches!(
         open_directory(parent.path(), IDENTITY),
-        Err(StorageError::UnsupportedVersion { found: 6, .. })
+        Err(StorageError::UnsupportedVersion { found: 7, .. })
     ));
 }
 

@@ -2,13 +2,11 @@
 
 use super::batch::Verdict;
 use super::clock::Timestamps;
-use super::rules_version::RulesVersion;
 use super::session::{Session, is_state_change};
 use super::table::{DeviceTable, TableWriter};
 use vumara_protocol::{BatchId, InputRef, LayoutTag, Outcome, is_continuation_nonce};
 
 pub(super) struct Admission<'a> {
-    pub(super) version: RulesVersion,
     pub(super) batch: BatchId,
     pub(super) layout_tags: &'a [LayoutTag],
     pub(super) timestamps: Timestamps<'a>,
@@ -35,7 +33,6 @@ impl Admission<'_> {
             self.judge_device_input(input_index, input, false)?,
         );
         if (verdict.outcome, header.session) == (Outcome::SessionOpened, 0)
-            && self.version != RulesVersion::V4
             && is_continuation_nonce(header.reference_height)
             && !self
                 .table

@@ -6,12 +6,12 @@ use super::admission::Admission;
 use super::clock::Timestamps;
 use super::recorder::Recorder;
 use super::requests::{RequestBuffers, execute_requests};
-use super::rules_version::RulesVersion;
 use crate::ExecutionError;
 use std::sync::Arc;
 use vumara_authority::{
-    Authority, BlockId, CommandRefusal, CommandReply, ControllerPayload, Controllers, Device,
-    DispatcherId, Encoding, PREFETCH_LEVEL_COUNT, Report, SensorState, SwitchReportHeader, TrainId,
+    Authority, BlockId, Command, CommandRefusal, CommandReply, ControllerPayload, Controllers,
+    Device, DispatcherId, Encoding, PREFETCH_LEVEL_COUNT, Report, SensorState, SwitchReportHeader,
+    TrainId,
 };
 use vumara_change::{ChangeRefusal, ClusterCommand, ClusterReply, CommandContext, Configurations};
 use vumara_protocol::frame::Acknowledgement;
@@ -148,7 +148,6 @@ impl<'a> BatchRun<'a> {
         let time_ms = clock.get_time_ms(batch.height);
         Self {
             admission: Admission {
-                version: state.version,
                 batch,
                 layout_tags: &state.layout_tags,
                 timestamps: Timestamps {
@@ -169,7 +168,7 @@ impl<'a> BatchRun<'a> {
                 table: &state.table,
                 time_ms,
                 last_answers: &mut state.last_answers,
-                monitor: state.monitor.as_mut(),
+                monitor: &mut state.monitor,
                 watcher: &mut state.watcher,
                 executed,
                 decision: Vec::new(),
@@ -250,7 +249,7 @@ impl<'a> BatchRun<'a> {
 
     fn apply_reports(&mut self, reports: &[Report]) {
         self.authority.apply_reports(reports);
-        (self.recorder.monitor.iter_mut()).for_each(|monitor| monitor.apply_reports(reports));
+        self.recorder.monitor.apply_reports(reports);
         self.recorder
             .call_watcher(|watcher, context| watcher.handle_reports(context, reports));
     }
@@ -304,13 +303,12 @@ impl<'a> BatchRun<'a> {
         if let (Outcome::SessionOpened, DeviceClass::Train(index)) = (verdict.outcome, class) {
             let train = TrainId(index);
             let reply;
-            // To version 4, the name of a session is an ordinary nonce.
-            if self.admission.version != RulesVersion::V4 && stored.is_continued_by(&input.header) {
+            if stored.is_continued_by(&input.header) {
                 reply = self.authority.continue_session(train);
-                (self.recorder).call_monitor(|it| it.check_continuation(train, &reply))?;
+                self.recorder.monitor.check_continuation(train, &reply)?;
             } else {
                 reply = self.authority.open_session(train);
-                (self.recorder).call_monitor(|it| it.check_opening(train, &reply))?;
+                self.recorder.monitor.check_opening(train, &reply)?;
             }
             self.recorder.call_watcher(|watcher, context| {
                 watcher.handle_description(context, train, &reply);
@@ -342,7 +340,7 @@ impl<'a> BatchRun<'a> {
                 };
                 let (recorder, device) = (&mut self.recorder, input.header.device);
                 recorder.prefetch_last_answer(level, (device.0 - first_device) as usize);
-                (recorder.monitor.iter()).for_each(|it| it.prefetch_switch_report(level, block));
+                recorder.monitor.prefetch_switch_report(level, block);
                 if level == 0 {
                     recorder.table.prefetch_record(device);
                     recorder.call_watcher(|watcher, _| watcher.prefetch_switch_report(block));
@@ -377,7 +375,9 @@ impl<'a> BatchRun<'a> {
         };
         (self.recorder).call_watcher(|watcher, context| watcher.record_clamps(context, block));
         let reply = self.authority.apply_switch_report(&header, report);
-        (self.recorder).call_monitor(|it| it.check_switch_report(&header, report, &reply))?;
+        self.recorder
+            .monitor
+            .check_switch_report(&header, report, &reply)?;
         self.recorder.call_watcher(|watcher, context| {
             let height = payload.observation_height;
             watcher.handle_switch_report(context, self.authority, input, block, height, &reply)
@@ -393,8 +393,8 @@ impl<'a> BatchRun<'a> {
         input: InputRef<'_>,
         dispatcher: DispatcherId,
     ) -> Result<(), ExecutionError> {
-        let Some(command) = self.admission.version.decode_command(input.payload) else {
-            if let Some(command) = self.admission.version.decode_cluster_command(input.payload) {
+        let Ok(command) = Command::decode(input.payload) else {
+            if let Ok(command) = ClusterCommand::decode(input.payload) {
                 self.cluster_commands
                     .push((input_index, dispatcher, command));
             }
@@ -410,7 +410,9 @@ impl<'a> BatchRun<'a> {
         self.recorder
             .call_watcher(|watcher, context| watcher.prepare_command(context.monitor, &command));
         let reply = self.authority.apply_command(&header, &command);
-        (self.recorder).call_monitor(|it| it.check_command(dispatcher, &command, &reply))?;
+        self.recorder
+            .monitor
+            .check_command(dispatcher, &command, &reply)?;
         self.recorder.call_watcher(|watcher, context| {
             watcher.handle_command(context, input, &command, &reply)
         });

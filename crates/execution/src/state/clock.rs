@@ -6,7 +6,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vumara_authority::{CommandHeader, Configuration, DispatcherId, DispatcherSession, Parameters};
-use vumara_migration::ConvertedClock;
+use vumara_migration::ConvertedState;
 use vumara_protocol::{AGED_HEIGHT_INTERVAL_MS, Batch, InputHeader};
 
 const STEP_MS: u64 = AGED_HEIGHT_INTERVAL_MS;
@@ -50,12 +50,12 @@ pub(super) struct LogicalClock {
     step_heights: Vec<u64>,
 }
 
-impl From<ConvertedClock> for LogicalClock {
-    fn from(clock: ConvertedClock) -> Self {
+impl From<&ConvertedState> for LogicalClock {
+    fn from(state: &ConvertedState) -> Self {
         Self {
-            start_height: clock.start_height,
-            step_time_ms: clock.step_time_ms,
-            step_heights: clock.step_heights,
+            start_height: state.start_height,
+            step_time_ms: state.step_time_ms,
+            step_heights: state.step_heights.clone(),
         }
     }
 }

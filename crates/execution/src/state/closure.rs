@@ -15,9 +15,8 @@ impl CurrentState {
         let layout = self.configuration.layout.clone();
         let mut run_query = |query: Command| -> Result<_, ExecutionError> {
             let reply = (self.authority).apply_command(header, &query);
-            if let Some(monitor) = &mut self.monitor {
-                monitor.check_command(header.session.dispatcher, &query, &reply)?;
-            }
+            self.monitor
+                .check_command(header.session.dispatcher, &query, &reply)?;
             Ok(reply)
         };
         let CommandReply::Restriction {

@@ -1,18 +1,17 @@
-//! A state of version 4 or later. In the current version, the voted rules execute it under the safety monitor.
+//! A state of the current version, which the voted rules execute under the safety monitor.
 
 use super::checkpoint::ImageEncoder;
 use super::clock::LogicalClock;
 use super::image::{ImageReader, ImageWriter};
 use super::last_answer::{copy_last_answers, take_answer};
 use super::requests::RequestBuffers;
-use super::rules_version::RulesVersion;
 use super::table::DeviceTable;
 use super::{ExecutedBatch, LastAnswers, batch};
 use crate::watcher::{Context, Watcher, WatcherGuard};
 use crate::{ExecutionError, Implementation};
 use std::panic::resume_unwind;
 use std::sync::Arc;
-use vumara_authority::{Authority, Configuration, Layout, SafetyMonitor, Ticket, TrainId};
+use vumara_authority::{Authority, Configuration, Layout, SafetyMonitor, Ticket};
 use vumara_change::Configurations;
 use vumara_protocol::{Batch, BatchId, Cluster, DeviceId, DeviceRoster, LayoutTag, SnapshotImage};
 
@@ -20,7 +19,6 @@ use vumara_protocol::{Batch, BatchId, Cluster, DeviceId, DeviceRoster, LayoutTag
 const MIN_PARALLEL_COPY_DEVICE_COUNT: u32 = 1 << 18;
 
 pub(super) struct CurrentState {
-    pub(super) version: RulesVersion,
     pub(super) roster: DeviceRoster,
     /// In logical time.
     pub(super) configuration: Configuration,
@@ -32,8 +30,7 @@ pub(super) struct CurrentState {
     pub(super) table: Arc<DeviceTable>,
     pub(super) last_answers: LastAnswers,
     pub(super) authority: Box<dyn Authority>,
-    /// See [`RulesVersion::restore_monitor`].
-    pub(super) monitor: Option<SafetyMonitor>,
+    pub(super) monitor: SafetyMonitor,
     pub(super) configurations: Configurations,
     /// See [`list_retired_flags`].
     pub(super) retired_flags: Vec<bool>,
@@ -90,14 +87,14 @@ impl CurrentState {
             .map_err(InvalidSnapshot)?;
         let (configuration, snapshot) = (state.configuration, state.snapshot);
         let restore_monitor = || {
-            let monitor = state.version.restore_monitor(&configuration, &snapshot);
+            let monitor = SafetyMonitor::restore(&configuration, &snapshot);
             let (height, mut watcher) = (image.checkpoint.batch.height, WatcherGuard::default());
-            if let Some(monitor) = monitor.as_ref().filter(|_| has_watcher) {
+            if has_watcher {
                 let context = Context {
                     layout: &configuration.layout,
                     roster: &roster,
                     table: &table,
-                    monitor,
+                    monitor: &monitor,
                     time_ms: state.clock.get_time_ms(height),
                 };
                 watcher.start_watcher(height, || {
@@ -107,8 +104,7 @@ impl CurrentState {
             }
             (monitor, watcher)
         };
-        let restore_authority =
-            || (state.version).restore_authority(implementation, &configuration, &snapshot);
+        let restore_authority = || implementation.restore(&configuration, &snapshot);
         let (authority, (monitor, watcher)) =
             if roster.device_count() < MIN_PARALLEL_COPY_DEVICE_COUNT {
                 (restore_authority(), restore_monitor())
@@ -123,7 +119,6 @@ impl CurrentState {
                 })
             };
         Ok(Self {
-            version: state.version,
             roster,
             implementation: implementation.clone(),
             layout_tags: configurations.list_layout_tags(),
@@ -141,35 +136,13 @@ impl CurrentState {
         })
     }
 
-    /// Continues under the current rules. It takes linear time, unless they run already.
-    pub(super) fn upgrade_rules(&mut self) -> Result<(), ExecutionError> {
-        if self.version < RulesVersion::CURRENT {
-            let mut snapshot = self.authority.export_snapshot();
-            // Version 4 records neither whether a recovery has lost answers, nor who has sent a request since.
-            if snapshot.next_serial.epoch > 0 {
-                let trains = (0..).map(TrainId).zip(&snapshot.trains);
-                let registered = trains.filter(|(_, record)| !record.path.is_empty());
-                snapshot.unconfirmed_trains = registered.map(|(train, _)| train).collect();
-            }
-            (snapshot.validate(&self.configuration))
-                .map_err(|error| ExecutionError::InvalidSnapshot(error.to_string()))?;
-            self.version = RulesVersion::CURRENT;
-            self.import_snapshot(&snapshot);
-        }
-        Ok(())
-    }
-
-    /// The watcher reads the monitor's tables, so earlier rules have none.
     pub(super) fn start_watcher(&mut self) {
-        let Some(monitor) = &self.monitor else {
-            return;
-        };
         self.watcher.start_watcher(self.last_batch.height, || {
             let context = Context {
                 layout: &self.configuration.layout,
                 roster: &self.roster,
                 table: &self.table,
-                monitor,
+                monitor: &self.monitor,
                 time_ms: self.clock.get_time_ms(self.last_batch.height),
             };
             let tickets = self.authority.export_snapshot().tickets;
@@ -180,10 +153,7 @@ impl CurrentState {
     /// Returns how much earlier than the rules' `confirmation_window_ms` a proposal expires.
     pub(super) fn compute_window_margin_ms(&self) -> u64 {
         let window_ms = (self.configurations.current().parameters).confirmation_window_ms;
-        match self.version {
-            RulesVersion::V4 => 0,
-            RulesVersion::V5 => vumara_change::compute_window_margin_ms(window_ms),
-        }
+        vumara_change::compute_window_margin_ms(window_ms)
     }
 
     /// Executes the child of the last batch.
@@ -196,12 +166,9 @@ impl CurrentState {
         let time_ms = self.clock.get_time_ms(batch.id().height);
         let window_ms = self.configuration.parameters.confirmation_window_ms;
         self.authority.begin_batch(time_ms);
-        (self.monitor.iter_mut()).for_each(|monitor| monitor.begin_batch(time_ms));
+        self.monitor.begin_batch(time_ms);
         (self.watcher).call_watcher(|watcher| watcher.begin_batch(time_ms));
-        // The signed checkpoints of version 4 keep them.
-        if self.version != RulesVersion::V4 {
-            self.configurations.delete_expired_proposals(time_ms);
-        }
+        self.configurations.delete_expired_proposals(time_ms);
         let margin_ms = self.compute_window_margin_ms();
         let real_date_ms = (self.configurations).begin_batch(batch, time_ms, window_ms, margin_ms);
         let logical_date_ms = (time_ms.checked_sub(window_ms - margin_ms))
@@ -217,7 +184,7 @@ impl CurrentState {
     /// Freezes the state, for another thread to encode.
     pub(super) fn copy_state(&self) -> ImageEncoder {
         let (monitor, last_answers) = (&self.monitor, &self.last_answers);
-        let capture_monitor = || monitor.as_ref().map(SafetyMonitor::capture_tables);
+        let capture_monitor = || monitor.capture_tables();
         let copy_answers = || copy_last_answers(last_answers);
         let copy_authority = || self.authority.clone_box();
         let (authority, monitor, mut last_answers) =
@@ -236,7 +203,6 @@ impl CurrentState {
                 })
             };
 
-        let version = self.version;
         let (roster, batch, clock) = (self.roster, self.last_batch, self.clock.clone());
         let (changes, sessions) = (
             self.configurations.log().clone(),
@@ -244,7 +210,7 @@ impl CurrentState {
         );
         Box::new(move || {
             // The sessions come first, because execution logs its writes until they are read.
-            let mut writer = ImageWriter::new(version, roster, batch, &changes, &clock);
+            let mut writer = ImageWriter::new(roster, batch, &changes, &clock);
             sessions.read_sessions(|session| {
                 let index = (session.last_input.device.0).checked_sub(roster.initial_counts()[0]);
                 let answer = index.and_then(|index| take_answer(&mut last_answers, index as usize));
@@ -252,7 +218,7 @@ impl CurrentState {
             });
             let snapshot = authority.export_snapshot();
             drop(authority);
-            monitor.map_or(Ok(()), |monitor| monitor.check_snapshot(&snapshot))?;
+            monitor.check_snapshot(&snapshot)?;
             Ok(writer.finish_image(&snapshot))
         })
     }

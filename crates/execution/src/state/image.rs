@@ -19,24 +19,25 @@
 //! | `reference_height` | the zigzag difference from that height |
 //! | answer | for trains and dispatchers only: the input digest, then the decision's length and bytes. With bit 7 instead the layout tag, XORed with that of the previous such entry |
 //!
-//! Version 4 differs only in its snapshot. `vumara_migration` reads and writes the earlier versions.
+//! `vumara_migration` reads and writes the earlier versions.
 
 use super::clock::{LogicalClock, convert_to_logical_time};
 use super::last_answer::{LastAnswer, create_answer};
-use super::rules_version::RulesVersion;
 use super::session::Session;
-use super::{LastAnswers, STATE_VERSIONS, get_roster};
+use super::{LastAnswers, get_roster};
 use crate::ExecutionError;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 use vumara_authority::{CommandReply, Configuration, Encoding, Snapshot, SwitchReply, TrainReply};
 use vumara_change::{Chain, ChangeLog, ClusterReply};
-use vumara_migration::{read_released_changes, read_released_version};
+use vumara_migration::{read_frozen_changes, read_frozen_version};
 use vumara_protocol::{
     Answer, BatchId, Cluster, DeviceClass, DeviceId, DeviceRoster, Input, InputHeader, InputKind,
     SnapshotImage,
 };
 
+/// The version of this encoding, and of the rules that execute it.
+pub const STATE_VERSION: u8 = 6;
 const GENERATION_FLAG: u8 = 1 << 5;
 const OPEN_FLAG: u8 = 1 << 6;
 const IDLE_FLAG: u8 = 1 << 7;
@@ -45,7 +46,7 @@ const TYPICAL_BYTES_PER_DEVICE: usize = 24;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Header {
-    version: RulesVersion,
+    version: u8,
     roster: DeviceRoster,
     height: u64,
     batch_time_ms: u64,
@@ -56,7 +57,7 @@ pub fn create_genesis(configuration: &Configuration) -> SnapshotImage {
     let roster = get_roster(configuration);
     let clock = LogicalClock::new(0, 0);
     let (batch, changes) = (BatchId::default(), ChangeLog::default());
-    let mut writer = ImageWriter::new(RulesVersion::CURRENT, roster, batch, &changes, &clock);
+    let mut writer = ImageWriter::new(roster, batch, &changes, &clock);
     for device in (0..roster.device_count()).map(DeviceId) {
         writer.write_device(&Session::unopened(device, 0), None);
     }
@@ -64,7 +65,6 @@ pub fn create_genesis(configuration: &Configuration) -> SnapshotImage {
 }
 
 pub(super) struct ImageWriter {
-    version: RulesVersion,
     batch: BatchId,
     previous_tag: u64,
     bytes: Vec<u8>,
@@ -72,14 +72,13 @@ pub(super) struct ImageWriter {
 
 impl ImageWriter {
     pub(super) fn new(
-        version: RulesVersion,
         roster: DeviceRoster,
         batch: BatchId,
         changes: &ChangeLog,
         clock: &LogicalClock,
     ) -> Self {
         let header = Header {
-            version,
+            version: STATE_VERSION,
             roster,
             height: batch.height,
             batch_time_ms: batch.time_ms,
@@ -90,7 +89,6 @@ impl ImageWriter {
         borsh::to_writer(&mut bytes, &(header, changes, clock))
             .expect("writing to a Vec cannot fail");
         Self {
-            version,
             batch,
             previous_tag: 0,
             bytes,
@@ -138,7 +136,7 @@ impl ImageWriter {
     }
 
     pub(super) fn finish_image(mut self, snapshot: &Snapshot) -> SnapshotImage {
-        self.version.encode_snapshot(snapshot, &mut self.bytes);
+        snapshot.encode_into(&mut self.bytes);
         self.bytes.shrink_to_fit();
         SnapshotImage::new(self.batch, self.bytes)
     }
@@ -167,7 +165,6 @@ impl ImageWriter {
 
 /// The parts of an image between its changes and its end, besides its sessions.
 pub(super) struct DecodedImage {
-    pub(super) version: RulesVersion,
     /// In logical time.
     pub(super) configuration: Configuration,
     pub(super) clock: LogicalClock,
@@ -190,15 +187,15 @@ pub fn replace_snapshot_changes(
 /// Returns the version of the state in `image`, or `None` if a restore will fail on it.
 pub fn read_snapshot_version(image: &SnapshotImage) -> Option<u8> {
     (image.bytes.first().copied())
-        .filter(|version| STATE_VERSIONS.contains(version))
-        .or_else(|| read_released_version(image))
+        .filter(|version| *version == STATE_VERSION)
+        .or_else(|| read_frozen_version(image))
 }
 
 /// Returns the unverified changes in `image`, or `None` if they cannot be decoded.
 pub fn read_snapshot_changes(image: &SnapshotImage) -> Option<ChangeLog> {
-    match read_released_version(image) {
+    match read_frozen_version(image) {
         None => Some(ImageReader::open(image).ok()?.1),
-        Some(_) => read_released_changes(image),
+        Some(_) => read_frozen_changes(image),
     }
 }
 
@@ -217,9 +214,8 @@ impl<'a> ImageReader<'a> {
     /// Reads the header and the changes.
     pub(super) fn open(image: &'a SnapshotImage) -> Result<(Self, ChangeLog), String> {
         let mut bytes = &image.bytes[..];
-        if let Some(version) = bytes.first().filter(|it| !STATE_VERSIONS.contains(it)) {
-            let max_version = STATE_VERSIONS.end();
-            return Err(format!("version={version}, expected 1 to {max_version}"));
+        if let Some(version) = bytes.first().filter(|&&it| it != STATE_VERSION) {
+            return Err(format!("version={version}, expected 1 to {STATE_VERSION}"));
         }
         let header = Header::deserialize(&mut bytes).map_err(|error| format!("header: {error}"))?;
         let mut reader = Self {
@@ -257,11 +253,10 @@ impl<'a> ImageReader<'a> {
             }
         }
         let configuration = convert_to_logical_time(configuration);
-        let snapshot = self.header.version.decode_snapshot(self.bytes)?;
+        let snapshot = Snapshot::decode(self.bytes).map_err(|error| error.to_string())?;
         (snapshot.validate(&configuration)).map_err(|error| error.to_string())?;
         clock.validate(self.header.height, snapshot.batch_time_ms)?;
         Ok(DecodedImage {
-            version: self.header.version,
             configuration,
             clock,
             last_answers,

@@ -13,7 +13,6 @@ mod reconfiguration;
 mod recorder;
 mod replay;
 mod requests;
-mod rules_version;
 pub(crate) mod session;
 pub(crate) mod table;
 
@@ -38,9 +37,7 @@ use table::DeviceTable;
 use vumara_authority::{Configuration, Recovery, Snapshot};
 use vumara_change::{Chain, ChangeLog, Configurations};
 use vumara_consensus::message::{InputResult, ResultContents};
-use vumara_protocol::{
-    Answer, Batch, BatchId, BatchVersion, Cluster, DeviceId, DeviceRoster, SnapshotImage,
-};
+use vumara_protocol::{Answer, Batch, BatchId, Cluster, DeviceId, DeviceRoster, SnapshotImage};
 
 pub(crate) fn get_roster(configuration: &Configuration) -> DeviceRoster {
     DeviceRoster {
@@ -104,20 +101,14 @@ enum State {
 }
 
 impl State {
-    fn upgrade_to_version_4(&mut self) -> Result<&mut CurrentState, ExecutionError> {
+    fn upgrade_version(&mut self) -> Result<&mut CurrentState, ExecutionError> {
         match self {
             Self::Current(state) => Ok(state),
             Self::Released(replay) => {
                 *self = Self::Current(replay.convert_state()?.into());
-                self.upgrade_to_version_4()
+                self.upgrade_version()
             }
         }
-    }
-
-    fn upgrade_version(&mut self) -> Result<&mut CurrentState, ExecutionError> {
-        let state = self.upgrade_to_version_4()?;
-        state.upgrade_rules()?;
-        Ok(state)
     }
 }
 
@@ -153,7 +144,7 @@ impl StateMachine {
         has_watcher: bool,
     ) -> Result<Self, ExecutionError> {
         let state = catch_panic(|| {
-            Ok(match vumara_migration::read_released_version(image) {
+            Ok(match vumara_migration::read_frozen_version(image) {
                 Some(_) => State::Released(
                     Replay::restore(&table, cluster, configuration, implementation, image)?.into(),
                 ),
@@ -193,15 +184,16 @@ impl StateMachine {
     /// The last executed or restored batch.
     pub fn last_batch(&self) -> BatchId {
         match &self.state {
-            State::Released(replay) => replay.released.last_batch(),
+            State::Released(replay) => replay.frozen.last_batch(),
             State::Current(state) => state.last_batch,
         }
     }
 
-    /// Makes later batches find the devices to notify, unless they do, or run under released rules.
+    /// Makes later batches find the devices to notify, once they run under the current rules.
     pub(crate) fn start_watcher(&mut self) {
-        if let State::Current(state) = &mut self.state {
-            state.start_watcher();
+        match &mut self.state {
+            State::Released(replay) => replay.has_watcher = true,
+            State::Current(state) => state.start_watcher(),
         }
     }
 
@@ -257,10 +249,8 @@ impl StateMachine {
                     expected: expected.into(),
                 });
             }
-            if batch.version() >= BatchVersion::V5 {
+            if batch.version() > vumara_migration::LAST_FROZEN_VERSION {
                 self.state.upgrade_version()?;
-            } else if batch.version() == BatchVersion::V4 {
-                self.state.upgrade_to_version_4()?;
             }
             match &mut self.state {
                 State::Released(replay) => replay.execute_batch(batch),
@@ -309,7 +299,7 @@ impl StateMachine {
         self.failure.run_guarded(self.last_batch().height, || {
             let state = self.state.upgrade_version()?;
             state.authority.apply_recovery(recovery);
-            (state.monitor.iter_mut()).for_each(|monitor| monitor.apply_recovery(recovery));
+            state.monitor.apply_recovery(recovery);
             state.last_batch.tick = 0;
             state.copy_state()()
         })
@@ -338,8 +328,8 @@ impl StateMachine {
         self.failure.run_guarded(batch.height, || {
             let encode_image: ImageEncoder = match &self.state {
                 State::Released(replay) => {
-                    let released = replay.released.clone();
-                    Box::new(move || Ok(released.encode_image()))
+                    let frozen = replay.frozen.clone();
+                    Box::new(move || Ok(frozen.encode_image()))
                 }
                 State::Current(state) => state.copy_state(),
             };
@@ -356,7 +346,7 @@ impl StateMachine {
     pub fn export_snapshot(&self) -> Result<Snapshot, ExecutionError> {
         self.failure.run_guarded(self.last_batch().height, || {
             Ok(match &self.state {
-                State::Released(replay) => replay.released.convert_snapshot(),
+                State::Released(replay) => replay.frozen.convert_snapshot(),
                 State::Current(state) => state.authority.export_snapshot(),
             })
         })
@@ -372,7 +362,7 @@ impl StateMachine {
     /// Returns the answer to the last executed input of a train or a dispatcher.
     pub fn get_last_answer(&self, device: DeviceId) -> Option<Arc<Answer>> {
         match &self.state {
-            State::Released(replay) => replay.released.get_last_answer(device).cloned(),
+            State::Released(replay) => replay.frozen.get_last_answer(device),
             State::Current(state) => {
                 let index = device.0.checked_sub(state.roster.initial_counts()[0])?;
                 let answer = state.last_answers.get(index as usize)?.as_ref()?;

@@ -3,12 +3,11 @@
 use super::CurrentState;
 use super::clock::convert_to_logical_time;
 use super::current::list_retired_flags;
-use super::rules_version::RulesVersion;
 use crate::{ExecutionError, Implementation};
 use vumara_authority::Restriction::{self, Closure, SpeedLimit, StopBlocks};
 use vumara_authority::{
     BlockId, Command, CommandHeader, DispatcherId, Recovery, RestrictionId, RestrictionRecord,
-    Snapshot,
+    SafetyMonitor, Snapshot,
 };
 use vumara_change::{
     Change, ChangeChecks, ChangeRefusal, ClusterCommand, ClusterReply, CommandContext,
@@ -63,14 +62,12 @@ impl CurrentState {
             return Ok(ClusterReply::Refused(ChangeRefusal::InvalidReplica));
         }
         let change = transition.change();
-        if !checks.has_fence_record && self.version != RulesVersion::V4 && self.raises_fence(change)
-        {
-            // Consoles of 0.4.0 can decode this refusal.
+        if !checks.has_fence_record && self.raises_fence(change) {
             return Ok(ClusterReply::Refused(ChangeRefusal::InvalidParameters));
         }
         let border_blocks =
             (self.configuration.layout).list_blocks_at_changed_borders(&change.layout);
-        if self.version != RulesVersion::V4 && !border_blocks.is_empty() {
+        if !border_blocks.is_empty() {
             return Ok(ClusterReply::Refused(ChangeRefusal::InvalidLayout));
         }
         let stops = checks.list_stops(change);
@@ -85,7 +82,7 @@ impl CurrentState {
         if let Err(conflict) = self.authority.apply_change(&next, successions) {
             return Ok(ClusterReply::Refused(conflict.into()));
         }
-        (self.monitor.as_mut()).map_or(Ok(()), |it| it.check_change(&next, successions))?;
+        self.monitor.check_change(&next, successions)?;
         self.configurations.apply_transition(transition);
         (self.watcher).call_watcher(|watcher| watcher.handle_change(&next));
         self.configuration = next;
@@ -104,9 +101,8 @@ impl CurrentState {
                 reason,
             };
             let reply = self.authority.apply_command(header, &command);
-            if let Some(monitor) = &mut self.monitor {
-                monitor.check_command(header.session.dispatcher, &command, &reply)?;
-            }
+            self.monitor
+                .check_command(header.session.dispatcher, &command, &reply)?;
         }
         Ok(self.configurations.show_configuration(self.last_batch))
     }
@@ -192,14 +188,13 @@ impl CurrentState {
 
     pub(super) fn export_checked_snapshot(&self) -> Result<Snapshot, ExecutionError> {
         let snapshot = self.authority.export_snapshot();
-        (self.monitor.as_ref()).map_or(Ok(()), |it| it.check_snapshot(&snapshot))?;
+        self.monitor.check_snapshot(&snapshot)?;
         Ok(snapshot)
     }
 
     pub(super) fn import_snapshot(&mut self, snapshot: &Snapshot) {
-        self.authority =
-            (self.version).restore_authority(&self.implementation, &self.configuration, snapshot);
-        self.monitor = self.version.restore_monitor(&self.configuration, snapshot);
+        self.authority = self.implementation.restore(&self.configuration, snapshot);
+        self.monitor = SafetyMonitor::restore(&self.configuration, snapshot);
     }
 
     fn list_devices(&self, first_device: DeviceId) -> ClusterReply {

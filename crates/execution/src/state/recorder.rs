@@ -8,9 +8,7 @@ use super::table::DeviceTable;
 use crate::ExecutionError;
 use crate::watcher::{Context, Watcher, WatcherGuard};
 use std::sync::Arc;
-use vumara_authority::{
-    Encoding, Layout, SafetyMonitor, Violation, prefetch_counts, prefetch_value,
-};
+use vumara_authority::{Encoding, Layout, SafetyMonitor, prefetch_counts, prefetch_value};
 use vumara_protocol::frame::MAX_DECISION_BYTES;
 use vumara_protocol::{Answer, DeviceRoster, Digest, InputKind, InputRef};
 
@@ -21,7 +19,7 @@ pub(super) struct Recorder<'a> {
     /// In logical time.
     pub(super) time_ms: u64,
     pub(super) last_answers: &'a mut LastAnswers,
-    pub(super) monitor: Option<&'a mut SafetyMonitor>,
+    pub(super) monitor: &'a mut SafetyMonitor,
     pub(super) watcher: &'a mut WatcherGuard,
     pub(super) executed: &'a mut ExecutedBatch,
     /// The encoded reply that the next answer carries.
@@ -30,25 +28,15 @@ pub(super) struct Recorder<'a> {
 
 impl Recorder<'_> {
     #[inline]
-    pub(super) fn call_monitor(
-        &mut self,
-        call: impl FnOnce(&mut SafetyMonitor) -> Result<(), Violation>,
-    ) -> Result<(), Violation> {
-        self.monitor.as_deref_mut().map_or(Ok(()), call)
-    }
-
-    #[inline]
     pub(super) fn call_watcher(&mut self, call: impl FnOnce(&mut Watcher, &Context<'_>)) {
-        if let Some(monitor) = &self.monitor {
-            let context = Context {
-                layout: self.layout,
-                roster: &self.roster,
-                table: self.table,
-                monitor,
-                time_ms: self.time_ms,
-            };
-            self.watcher.call_watcher(|watcher| call(watcher, &context));
-        }
+        let context = Context {
+            layout: self.layout,
+            roster: &self.roster,
+            table: self.table,
+            monitor: self.monitor,
+            time_ms: self.time_ms,
+        };
+        self.watcher.call_watcher(|watcher| call(watcher, &context));
     }
 
     /// Prefetches `level` of the stored answer at `index`: see [`vumara_authority::PREFETCH_LEVEL_COUNT`].

@@ -99,9 +99,7 @@ impl<'a> Chunk<'a> {
         for &(train, input_index, input) in
             table.iter_prefetched(inputs.iter(), |it| it.2.header.device)
         {
-            if let Some(request) = admission
-                .version
-                .decode_request(input.payload, &mut buffers.paths)
+            if let Ok(request) = Request::decode_with_buffers(input.payload, &mut buffers.paths)
                 && let Some(verdict) = admission.admit_input(input_index, input)
             {
                 let timestamp_ms =
@@ -172,7 +170,7 @@ impl CheckStage<'_, '_> {
             return;
         };
         recorder.prefetch_last_answer(level, train.0 as usize);
-        (recorder.monitor.iter()).for_each(|it| it.prefetch_request(level, *train, request));
+        recorder.monitor.prefetch_request(level, *train, request);
         recorder.call_watcher(|it, context| it.prefetch_request(context, level, *train, reply));
     }
 
@@ -181,7 +179,9 @@ impl CheckStage<'_, '_> {
         let (train, ref request) = chunk.requests[index];
         let (input, verdict, timestamp_ms) = chunk.inputs[index];
         recorder.call_watcher(|watcher, context| watcher.record_path(context.monitor, train));
-        recorder.call_monitor(|it| it.check_request(train, timestamp_ms, request, reply))?;
+        recorder
+            .monitor
+            .check_request(train, timestamp_ms, request, reply)?;
         if input.header.value == REQUEST_TRAILER_FLAG {
             recorder.encode_reply(reply)?;
         } else {

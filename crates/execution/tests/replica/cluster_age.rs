@@ -15,7 +15,11 @@ fn measure_snapshot(fixture: &mut Fixture) -> usize {
 
 #[test]
 fn an_expired_proposal_leaves_the_snapshots_except_in_version_4() {
-    for (version, is_kept) in [(BatchVersion::V4, true), (BatchVersion::V5, false)] {
+    for (version, is_kept) in [
+        (BatchVersion::V4, true),
+        (BatchVersion::V5, false),
+        (BatchVersion::V6, false),
+    ] {
         let mut fixture = Fixture::start_with_rules(get_tables(), version);
         let part = ClusterCommand::ProposeChange {
             byte_count: 2 * CHANGE_PART_BYTES as u32,

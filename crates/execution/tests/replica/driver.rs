@@ -104,7 +104,7 @@ impl Replica {
             ),
             deployment,
             last_batch: BatchId::default(),
-            batch_version: BatchVersion::V5,
+            batch_version: BatchVersion::V6,
             now: 0,
             pool: Vec::new(),
             events: Vec::new(),
@@ -126,7 +126,7 @@ impl Replica {
 
     /// Restarts from the genesis of the release that formed batches of `version`.
     pub fn with_version(mut self, version: BatchVersion) -> Self {
-        if version < BatchVersion::V5 {
+        if version < BatchVersion::V6 {
             self.restore_image(create_released_genesis(&self.deployment));
         }
         self.batch_version = version;

@@ -18,7 +18,7 @@ use vumara_change::{
 use vumara_consensus::ExecutionEvent;
 use vumara_execution::{DeviceEndpoint, Implementation, StateMachine};
 use vumara_layout::{BlockDefinition, Border, LayoutChange, Succession};
-use vumara_protocol::BatchVersion::{self, V2, V3, V4, V5};
+use vumara_protocol::BatchVersion::{self, V2, V3, V4, V5, V6};
 use vumara_protocol::{
     Answer, AnswerCertificate, AnswerProof, Batch, DeviceClass, DeviceId, DeviceSecrets, Digest,
     Inheritance, Input, InputKind, KEY_ACTIVATION_TICKS, LinkSignature, OwnerClocks,
@@ -35,7 +35,7 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn start(implementation: Implementation) -> Self {
-        Self::start_with_rules(implementation, V5)
+        Self::start_with_rules(implementation, V6)
     }
 
     pub fn start_with_rules(implementation: Implementation, version: BatchVersion) -> Self {
@@ -474,7 +474,7 @@ fn a_bad_change_is_refused_with_its_cause_and_changes_nothing() {
 
 #[test]
 fn a_change_removes_a_border_only_with_its_block_except_under_the_rules_of_version_4() {
-    for version in [V4, V5] {
+    for version in [V4, V5, V6] {
         let mut fixture = Fixture::start_with_rules(Implementation::list_all()[0].clone(), version);
         let (name, cluster_id) = ("east".into(), [1; 16]);
         let [addition, removal] =
@@ -485,7 +485,7 @@ fn a_change_removes_a_border_only_with_its_block_except_under_the_rules_of_versi
         fixture.apply_change(&fixture.prepare_change(addition, |_| {}));
         let reply = fixture.confirm_change(&fixture.prepare_change(removal, |_| {}));
         let is_refused = reply == ClusterReply::Refused(ChangeRefusal::InvalidLayout);
-        assert_eq!(is_refused, version == V5, "reply={reply:?}");
+        assert_eq!(is_refused, version >= V5, "reply={reply:?}");
     }
 }
 
@@ -616,7 +616,7 @@ fn a_change_that_a_release_left_unpublished_is_published_after_the_upgrade() {
         assert!(matches!(reply, ClusterReply::Current { .. }), "{reply:?}");
         let image = fixture.replica.take_snapshot();
         fixture.replica.restore_image(image);
-        fixture.replica.batch_version = V5;
+        fixture.replica.batch_version = V6;
         let read = ClusterCommand::ReadChange {
             number: 1,
             offset: 0,
@@ -689,7 +689,7 @@ fn a_peer_that_has_not_executed_the_change_of_its_key_gets_no_results() {
 #[test]
 fn no_report_command_or_query_for_a_retired_block_is_confirmed() {
     use vumara_protocol::Outcome::{Executed, LayoutMismatch, SessionOpened};
-    for version in [V2, V3, V4, V5] {
+    for version in [V2, V3, V4, V5, V6] {
         let mut fixture = Fixture::start_with_rules(get_tables(), version);
         fixture.report_state(1, SensorState::Disturbed);
         let (train, block) = (TrainId(0), BlockId(1));
@@ -779,7 +779,9 @@ fn a_stop_order_covers_the_live_successors_of_its_retired_blocks() {
         (V4, false),
         (V4, true),
         (V5, false),
+        (V6, false),
         (V5, true),
+        (V6, true),
     ] {
         let mut fixture = Fixture::start_with_rules(get_tables(), version);
         fixture.replace_block(1, split_block(1));
@@ -971,7 +973,7 @@ fn an_addition_needs_no_succession_for_a_block_that_version_2_replaced_completel
     let mut fixture = Fixture::start_with_rules(get_tables(), V2);
     fixture.close_block(1, 1);
     fixture.replace_block(1, split_block(1));
-    fixture.replica.batch_version = V5;
+    fixture.replica.batch_version = V6;
     fixture.execute_steps(2);
     fixture.apply_change(&prepare_addition(&fixture, Vec::new()));
     let snapshot = fixture.get_state().export_snapshot().unwrap();
@@ -984,7 +986,7 @@ fn an_addition_needs_no_succession_for_a_block_that_version_2_replaced_completel
 
 #[test]
 fn a_delayed_change_confirms_no_newer_proposal() {
-    for version in [V2, V3, V4, V5] {
+    for version in [V2, V3, V4, V5, V6] {
         let mut fixture = Fixture::start_with_rules(get_tables(), version);
         let change = fixture.prepare_change(LayoutChange::default(), |_| {});
         let payload = fixture.split_change(&change)[0].encode();
@@ -1031,12 +1033,16 @@ fn a_change_that_only_raises_the_window_is_confirmed_within_the_new_one_up_to_th
         (V4, 60_000, 60, true),
         (V4, 10_000, 13, false),
         (V5, 60_000, 60, true),
+        (V6, 60_000, 60, true),
         (V3, 10_000, 10, true),
         (V5, 10_000, 10, true),
+        (V6, 10_000, 10, true),
         (V3, 10_000, 13, false),
         (V5, 10_000, 13, false),
+        (V6, 10_000, 13, false),
         (V3, 3_600_000, 63, false),
         (V5, 3_600_000, 63, false),
+        (V6, 3_600_000, 63, false),
         (V2, 60_000, 60, false),
     ] {
         let is_applied = confirm_after_shortest_window(version, step_count, |amendment| {
@@ -1061,7 +1067,7 @@ fn a_raised_window_prolongs_no_proposal_that_changes_anything_else() {
         },
     ];
     for (edit, step_count) in edits.into_iter().flat_map(|it| [(it, 1), (it, 3)]) {
-        let is_applied = confirm_after_shortest_window(V5, step_count, |amendment| {
+        let is_applied = confirm_after_shortest_window(V6, step_count, |amendment| {
             amendment.parameters.confirmation_window_ms = 60_000;
             edit(amendment);
         });
@@ -1075,8 +1081,10 @@ fn one_change_adds_at_most_65536_trains_and_65536_dispatchers() {
         for (version, added_count, is_refused) in [
             (V3, 65_536, false),
             (V5, 65_536, false),
+            (V6, 65_536, false),
             (V3, 65_537, true),
             (V5, 65_537, true),
+            (V6, 65_537, true),
             (V2, 65_537, false),
         ] {
             let mut fixture = Fixture::start_with_rules(get_tables(), version);
@@ -1102,7 +1110,9 @@ fn rotating_a_dispatchers_keys_deletes_its_proposals() {
             (V4, 0),
             (V4, 1),
             (V5, 0),
+            (V6, 0),
             (V5, 1),
+            (V6, 1),
         ] {
             let mut fixture = Fixture::start_with_rules(implementation.clone(), version);
             let change = fixture.prepare_change(LayoutChange::default(), |_| {});

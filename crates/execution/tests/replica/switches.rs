@@ -231,7 +231,7 @@ fn the_state_of_a_release_gets_switches_and_their_control_by_a_change() {
         let payload = Command::ShowBlock { block: BLOCK }.encode();
         let request = create_input(DISPATCHERS[0], 100, InputKind::Request, &payload);
         fixture.replica.execute_batch([request]);
-        fixture.replica.batch_version = BatchVersion::V5;
+        fixture.replica.batch_version = BatchVersion::V6;
         Junction::from_fixture(fixture, true).set_switch();
     }
 }

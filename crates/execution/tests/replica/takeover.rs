@@ -197,7 +197,9 @@ fn upgrade_withholds_the_blocks_of_a_train_that_has_had_another_session() {
         (BatchVersion::V4, 1, (GRANTED, 6)),
         (BatchVersion::V4, 2, (WITHHELD, 4)),
         (BatchVersion::V5, 1, (GRANTED, 6)),
+        (BatchVersion::V6, 1, (GRANTED, 6)),
         (BatchVersion::V5, 2, (WITHHELD, 4)),
+        (BatchVersion::V6, 2, (WITHHELD, 4)),
     ] {
         let mut fixture = Fixture::start_with_rules(get_tables(), BatchVersion::V2);
         if session == 2 {
@@ -337,7 +339,7 @@ fn completed_removal_frees_only_the_withheld_blocks_that_it_releases() {
 fn upgrade_from_version_2_withholds_a_block_that_was_released_just_before() {
     let mut fixture = Fixture::start_with_rules(get_tables(), BatchVersion::V2);
     release_in_new_session(&mut fixture);
-    fixture.replica.batch_version = BatchVersion::V5;
+    fixture.replica.batch_version = BatchVersion::V6;
     fixture.replica.execute_batch([]);
     assert_ne!(
         request_clear_track(&mut fixture),

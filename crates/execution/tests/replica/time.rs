@@ -8,7 +8,7 @@ use vumara_authority::{
     Outcome, Recovery, Restriction, RestrictionId, SensorState, Serial, TrainId, TrainReply,
 };
 use vumara_execution::{ExecutedBatch, StateMachine, read_snapshot_version};
-use vumara_protocol::BatchVersion::{self, V2, V3, V4, V5};
+use vumara_protocol::BatchVersion::{self, V2, V3, V4, V5, V6};
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{Batch, Input, InputKind};
 
@@ -22,13 +22,13 @@ struct Machine {
 
 impl Machine {
     fn start() -> Self {
-        Self::start_with(V5)
+        Self::start_with(V6)
     }
 
     fn start_with(version: BatchVersion) -> Self {
         let deployment = Deployment::new(ROSTER);
         let genesis = match version {
-            V5 => deployment.genesis.clone(),
+            V6 => deployment.genesis.clone(),
             _ => create_released_genesis(&deployment),
         };
         let state = StateMachine::restore(
@@ -310,9 +310,11 @@ fn open_with_another_layout_or_none_changes_nothing() {
 #[test]
 fn first_batch_of_a_version_selects_its_rules_for_all_later_batches() {
     for versions in [
-        &[V2, V3, V2, V4, V3, V2, V5, V4, V2][..],
+        &[V2, V3, V2, V4, V3, V2, V5, V4, V2, V6, V5, V4, V2][..],
         &[V2, V4, V2],
         &[V2, V5, V2],
+        &[V2, V6, V2],
+        &[V2, V4, V6],
     ] {
         let (mut machine, mut expected) = (Machine::start_with(V2), V2);
         for &version in versions {
@@ -328,7 +330,7 @@ fn first_batch_of_a_version_selects_its_rules_for_all_later_batches() {
 #[test]
 fn command_older_than_the_window_or_without_a_height_is_not_confirmed() {
     let command = Command::BeginRemoval { train: TrainId(0) };
-    for version in [V2, V3, V4, V5] {
+    for version in [V2, V3, V4, V5, V6] {
         for (delay_steps, reference_height) in [(64, 2), (200, 2), (200, u64::MAX)] {
             for delayed_index in [0, 1] {
                 let mut machine = Machine::start_with(version);
@@ -397,7 +399,7 @@ fn delayed_command_does_not_apply_to_a_later_restriction_with_its_identifier() {
         closure: Some(RestrictionId(40)),
         giver: None,
     };
-    for version in [V2, V3, V4, V5] {
+    for version in [V2, V3, V4, V5, V6] {
         for command in [&create_lift(40), &passage] {
             let mut machine = Machine::start_with(version);
             machine.impose_and_lift(40);
@@ -408,8 +410,8 @@ fn delayed_command_does_not_apply_to_a_later_restriction_with_its_identifier() {
             machine.restore_checkpoint();
             let has_fence = version >= V3;
             let refusal = match (version, command) {
-                (V4 | V5, Command::Lift { .. }) => FENCED,
-                (V4 | V5, _) => CommandReply::Refused(CommandRefusal::UnknownClosure),
+                (V4 | V5 | V6, Command::Lift { .. }) => FENCED,
+                (V4 | V5 | V6, _) => CommandReply::Refused(CommandRefusal::UnknownClosure),
                 _ => CommandReply::AwaitingConfirmation { expires_at_ms: 0 },
             };
             for reference_height in [sent_height - 1, sent_height, u64::MAX] {
@@ -500,7 +502,7 @@ fn conversion_keeps_the_reused_identifiers_of_version_3() {
     machine.impose_and_lift(41);
     machine.impose_closure(41);
     machine.impose_closure(42);
-    machine.version = V5;
+    machine.version = V6;
     machine.impose_closure(40);
     machine.impose_closure(43);
     let replies = [40, 41, 42, 43].map(|id| machine.lift_after_wait(id, 1));
@@ -518,7 +520,7 @@ fn conversion_deletes_proposals_and_continues_the_wait_of_a_removal() {
         machine.execute_steps(100);
         let reinstatement = Command::ReinstateTrain { train };
         machine.send_command(0, &reinstatement, machine.get_height());
-        machine.version = V5;
+        machine.version = V6;
         assert_ne!(
             machine.send_command(1, &reinstatement, machine.get_height()),
             CommandReply::Applied
@@ -571,7 +573,7 @@ fn command_from_before_the_upgrade_applies_to_no_object_from_after_it() {
     machine.impose_closure(41);
     machine.impose_and_lift(40);
     let sent_height = machine.get_height();
-    machine.version = V5;
+    machine.version = V6;
     machine.execute_batch(0, []);
     machine.restore_checkpoint();
     machine.impose_closure(40);
@@ -596,7 +598,7 @@ fn command_from_before_the_upgrade_applies_to_no_object_from_after_it() {
 
 #[test]
 fn lift_of_a_restriction_that_a_recovery_lost_applies_to_no_later_one() {
-    for version in [V3, V4, V5] {
+    for version in [V3, V4, V5, V6] {
         let mut machine = Machine::start_with(version);
         let Deployment {
             cluster,
@@ -650,7 +652,7 @@ fn version_3_bounds_its_deletions_and_an_evicted_one_fences_also_after_the_conve
     );
 
     // The deletion of 1 is evicted too. Without an eviction, such a lift passes.
-    machine.version = V5;
+    machine.version = V6;
     machine.impose_closure(1);
     assert_eq!(machine.lift_after_wait(1, 1), FENCED);
     let snapshot = machine.state.export_snapshot().unwrap();
@@ -770,7 +772,7 @@ fn confirmation_after_61_s_is_refused() {
 }
 
 #[test]
-fn version_4_ignores_later_inputs_and_converts_like_an_export() {
+fn version_4_ignores_later_inputs_until_it_converts() {
     let mut machine = Machine::start_with(V4);
     let deregistration = vumara_authority::Request::Deregister.encode();
     let withdrawal = Command::WithdrawPermit { train: TrainId(0) };
@@ -787,18 +789,18 @@ fn version_4_ignores_later_inputs_and_converts_like_an_export() {
     let create_image = |machine: &Machine| machine.state.begin_checkpoint().unwrap().run().unwrap();
     let image = create_image(&machine);
     assert_eq!(read_snapshot_version(&image), Some(4));
-    // This release may be started on the data of an upgrade that its predecessor has confirmed.
-    assert!(vumara_execution::export_snapshot(&image, 4).unwrap() == image);
-    let exported = vumara_execution::export_snapshot(&image, 5).unwrap();
-    assert!(vumara_execution::export_snapshot(&exported, 4).is_err());
     machine.state.upgrade_state().unwrap();
-    assert_eq!(create_image(&machine).bytes, exported.bytes);
+    assert_eq!(read_snapshot_version(&create_image(&machine)), Some(6));
     assert_eq!(count_answers(&mut machine), 2);
 }
 
 #[test]
 fn registered_train_of_a_recovered_version_4_state_is_unconfirmed_until_its_next_request() {
-    use vumara_migration::version_4::encode_snapshot;
+    // Version 4 lacks the last two lists, which are empty here.
+    let encode_snapshot = |snapshot: &vumara_authority::Snapshot, output: &mut Vec<u8>| {
+        snapshot.encode_into(output);
+        output.truncate(output.len() - 8);
+    };
     for epoch in [0, 1] {
         let mut machine = Machine::start_with(V4);
         let image = machine.state.begin_checkpoint().unwrap().run().unwrap();
@@ -815,7 +817,7 @@ fn registered_train_of_a_recovered_version_4_state_is_unconfirmed_until_its_next
         machine.state =
             StateMachine::restore(cluster, configuration, &get_tables(), &image).unwrap();
 
-        machine.version = V5;
+        machine.version = V6;
         machine.execute_steps(1);
         let list_trains = |it: &Machine| it.state.export_snapshot().unwrap().unconfirmed_trains;
         assert_eq!(
@@ -824,5 +826,16 @@ fn registered_train_of_a_recovered_version_4_state_is_unconfirmed_until_its_next
         );
         let _: TrainReply = machine.exchange_input(&create_move(TRAINS[0], 0, &[0]), 1);
         assert_eq!(list_trains(&machine), []);
+    }
+}
+
+#[test]
+fn a_state_is_exported_only_in_its_own_version() {
+    for (version, state_version) in [(V5, 5), (V6, 6)] {
+        let machine = Machine::start_with(version);
+        let image = machine.state.begin_checkpoint().unwrap().run().unwrap();
+        // This release may be started on the data of an upgrade that its predecessor has confirmed.
+        assert!(vumara_execution::export_snapshot(&image, state_version).unwrap() == image);
+        assert!(vumara_execution::export_snapshot(&image, 11 - state_version).is_err());
     }
 }

@@ -4,6 +4,7 @@ use super::convert_parameters;
 use super::successions::convert_replacements;
 use crate::change::{Amendment, ChangeLog, Link, SignedLink};
 use crate::geometry::{BlockLabels, LayoutChange, Replacement};
+use crate::replay;
 use crate::state::{ReleasedState, read_changes};
 use vumara_change as current;
 use vumara_layout::{Layout, LayoutError};
@@ -11,7 +12,7 @@ use vumara_protocol::SnapshotImage;
 
 impl ReleasedState {
     /// Returns the applied changes. Proposals are omitted, because they are in the released encoding.
-    pub fn convert_changes(&self) -> current::ChangeLog {
+    pub fn convert_changes(&self) -> replay::change::ChangeLog {
         convert_log(
             self.configurations.log(),
             self.configurations.replacements(),
@@ -21,7 +22,7 @@ impl ReleasedState {
 }
 
 /// Returns the unverified changes in a released `image`, for a caller that needs only their links.
-pub fn read_released_changes(image: &SnapshotImage) -> Option<current::ChangeLog> {
+pub fn read_released_changes(image: &SnapshotImage) -> Option<replay::change::ChangeLog> {
     convert_log(&read_changes(&mut &image.bytes[..]).ok()?, &[]).ok()
 }
 
@@ -29,8 +30,8 @@ pub fn read_released_changes(image: &SnapshotImage) -> Option<current::ChangeLog
 fn convert_log(
     log: &ChangeLog,
     replacements: &[Vec<Replacement>],
-) -> Result<current::ChangeLog, String> {
-    let mut converted = current::ChangeLog::default();
+) -> Result<replay::change::ChangeLog, String> {
+    let mut converted = replay::change::ChangeLog::default();
     let mut replacements = replacements.iter();
     for (applied, change) in log.changes.iter().zip(log.decode_changes()?) {
         let mut change = current::Change {

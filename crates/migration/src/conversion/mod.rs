@@ -1,4 +1,4 @@
-//! Converts between the released types and the current ones.
+//! Converts the types of versions 1 to 3 to those of version 4.
 
 mod changes;
 mod serials;
@@ -13,26 +13,6 @@ use crate::state::{ReleasedState, decode_image};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vumara_authority as current;
 use vumara_protocol::{Cluster, SnapshotImage};
-
-/// The heights at which logical time has stepped.
-pub struct ConvertedClock {
-    /// Sessions from below this height are of version 1, and have stated no layout.
-    pub start_height: u64,
-    /// The logical time of the last step.
-    pub step_time_ms: u64,
-    /// Ascending, and never empty.
-    pub step_heights: Vec<u64>,
-}
-
-/// The parts of a state of version 4 besides its sessions and last answers, which stay as they are.
-pub struct ConvertedState {
-    /// See [`ReleasedState::convert_changes`].
-    pub changes: vumara_change::ChangeLog,
-    /// The logical clock.
-    pub clock: ConvertedClock,
-    /// The state of the movement-authority rules. It has no proposals, because their real age is unknown.
-    pub snapshot: current::Snapshot,
-}
 
 impl ReleasedState {
     /// Validates `image`, except for the certificates of its links, and builds the state that it
@@ -62,28 +42,6 @@ impl ReleasedState {
         };
         decode_image(cluster, &initial, image)
     }
-
-    /// Returns what the current rules continue from, after the last batch.
-    pub fn convert_state(&self) -> ConvertedState {
-        let mut state = self.clone();
-        state.upgrade_without_batch();
-        let clock = state
-            .clock
-            .clone()
-            .expect("a state of version 3 has a clock");
-        ConvertedState {
-            changes: state.convert_changes(),
-            clock: ConvertedClock {
-                start_height: clock.start_height,
-                step_time_ms: clock.step_time_ms,
-                step_heights: clock.step_heights,
-            },
-            snapshot: current::Snapshot {
-                proposals: Vec::new(),
-                ..state.convert_snapshot()
-            },
-        }
-    }
 }
 
 fn convert_parameters(parameters: &Parameters) -> current::Parameters {
@@ -100,8 +58,8 @@ fn convert_parameters(parameters: &Parameters) -> current::Parameters {
     }
 }
 
-/// Converts a type whose encoding device protocol 2 fixes.
-fn transcode_value<Current: BorshDeserialize>(released: &impl BorshSerialize) -> Current {
+/// Converts between two types with the same encoding.
+pub fn transcode_value<Current: BorshDeserialize>(released: &impl BorshSerialize) -> Current {
     borsh::to_vec(released)
         .and_then(|bytes| borsh::from_slice(&bytes))
         .expect("the current type decodes every value of the released type")

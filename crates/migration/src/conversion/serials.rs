@@ -1,8 +1,8 @@
 //! Gives released restrictions and removals their creations (rule 24).
 
+use crate::replay::authority::{Creation, Removal, Snapshot, TrainId, TrainStatus};
 use crate::state::{ObjectId, ReleasedState};
 use std::collections::BTreeSet;
-use vumara_authority::{Creation, Removal, Snapshot, TrainId, TrainStatus};
 
 impl ReleasedState {
     /// Dates every object of `snapshot` at the last batch, so that only a later command, or one with

@@ -10,14 +10,15 @@ mod session;
 mod takeover;
 
 pub use batch::{ReplayedBatch, Verdict};
+pub use clock::LogicalClock;
 pub use image::{decode_image, read_changes, read_released_version};
 pub use reuse::ObjectId;
-pub use session::Session;
+pub use session::{Session, is_state_change};
 
 use crate::authority::{BlockRecord, Configuration, RulesVersion, Snapshot};
 use crate::change::Configurations;
 use crate::rules::State;
-use clock::{LogicalClock, convert_to_logical_time};
+use clock::convert_to_logical_time;
 use retired_track::RetiredTrack;
 use reuse::ReusedIdentifiers;
 use std::sync::Arc;

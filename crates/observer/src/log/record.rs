@@ -11,7 +11,7 @@ use vumara_protocol::HashDomain;
 
 const MAGIC: &[u8; 8] = b"VUMARAAL";
 /// From version 4 on, the header has the manifest. A version can contain batches of up to that version.
-pub(super) const FORMAT_VERSION: u32 = 5;
+pub(super) const FORMAT_VERSION: u32 = 6;
 /// The magic and the version, which are the whole preamble of version 1.
 const EXTENT_OFFSET: u64 = 12;
 const EXTENT_BYTES: u64 = 16;

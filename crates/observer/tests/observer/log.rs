@@ -208,11 +208,11 @@ fn refuses_a_second_writer_another_cluster_an_older_epoch_and_another_format() {
     assert_error(open_writer(&old_config), "has the older epoch=0");
     let path = &list_paths(&chain)[0];
     let mut bytes = fs::read(path).unwrap();
-    bytes[8] = 6;
+    bytes[8] = 7;
     fs::write(path, &bytes).unwrap();
     assert_error(
         open_writer(&chain.config),
-        "format_version=6, expected 1 to 5",
+        "format_version=7, expected 1 to 6",
     );
     assert_eq!(fs::read(path).unwrap(), bytes);
 }

@@ -215,8 +215,8 @@ impl TrialThread {
         }
         let stored = self.snapshots.load_newest_snapshot()?;
         let image = choose_start_snapshot(stored.map(decode_snapshot).transpose()?, &self.cluster)?;
-        // The first snapshots after a restart from release 0.3.0 or earlier cannot be exported.
-        if (image.bytes.first()).is_none_or(|version| !STATE_VERSIONS.contains(version))
+        // The first snapshots after an upgrade have an earlier version, and cannot be exported.
+        if (image.bytes.first()).is_none_or(|version| !EXPORTED_STATE_VERSIONS.contains(version))
             || read_snapshot_chain(&image, &self.identity.cluster)
                 .is_none_or(|it| it.number() != number)
         {

@@ -108,15 +108,9 @@ pub fn execute_program(mut command: Command, digest: Digest, predecessor: Predec
 
 /// Returns the digest under which this process's program is staged, or else that of its file.
 pub fn identify_running_program() -> Result<Digest> {
-    // Release 0.4.0 passes on the variable that it has received, so the file's name comes first.
-    let name = env::args_os().next().unwrap_or_default();
-    let names = [
-        Path::new(&name).file_name().map(Into::into),
-        env::var_os(PROGRAM_VARIABLE),
-    ];
-    let digest = (names.into_iter().flatten())
+    let digest = (env::var(PROGRAM_VARIABLE).ok())
         .filter(|_| Predecessor::read_environment().is_some())
-        .find_map(|it| programs::parse_digest(it.to_str()?));
+        .and_then(|it| programs::parse_digest(&it));
     digest.map_or_else(compute_running_digest, Ok)
 }
 
