@@ -114,7 +114,12 @@ impl Survey<'_> {
             let obstacles = &Vec::from_iter(obstacles);
             self.follow_leg(&mut zone, port, |branch| {
                 let drawing = self.draw_branch(branch, centre);
+                // A zone can reach a track that `list_branches` omits.
+                let is_drawn = self.is_to_scale[branch.0 / 2];
                 move |offset_m| {
+                    if !is_drawn {
+                        return true;
+                    }
                     let point = locate_offset(&drawing, offset_m);
                     (obstacles.iter().flat_map(|it| it.windows(2))).any(|ends| {
                         compute_chord_distance_m(point, [ends[0].1, ends[1].1]) < CLEARANCE_M

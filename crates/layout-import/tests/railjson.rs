@@ -5,7 +5,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use vumara_layout::{BoundaryId, Coordinate, Point};
-use vumara_layout_import::{Import, ImportOptions, SourceFormat, import_layout};
+use vumara_layout_import::{Import, ImportOptions, LimitCause, SourceFormat, import_layout};
 
 fn import_bytes(bytes: &[u8]) -> Result<Import, String> {
     let directory = tempfile::tempdir().unwrap();
@@ -814,4 +814,27 @@ fn no_merged_block_exceeds_the_limit_of_its_links() {
             expected_block_count == 4
         );
     }
+}
+
+#[test]
+fn a_fouling_zone_can_end_at_a_track_without_a_geometry() {
+    // The legs run 1 m apart, and the zone's last metre contains the beginning of track D.
+    let mut document = create_drawn_turnout(Some(1000.0), &[]);
+    document["buffer_stops"] = json!([]);
+    document["speed_sections"] = json!([]);
+    let draw_track = |id: &str, [start_m, end_m]: [f64; 2]| {
+        let coordinates = [start_m, end_m].map(|it| [it / 111_195.0, 0.0]);
+        json!({"id": id, "length": end_m - start_m, "geo": {"coordinates": coordinates}})
+    };
+    document["track_sections"][1] = draw_track("B1", [0.0, 0.7]);
+    for (track, previous) in [
+        (draw_track("C", [0.7, 225.2]), "B1"),
+        (json!({"id": "D", "length": 100}), "C"),
+    ] {
+        let link = create_link((previous, "END"), (track["id"].as_str().unwrap(), "BEGIN"));
+        append_record(&mut document, "switches", link);
+        append_record(&mut document, "track_sections", track);
+    }
+    let elements = import_document(&document).unwrap().limited_elements;
+    assert!(elements[&LimitCause::FoulingBoundary].contains("S"));
 }
