@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use vumara_layout::{GeneratorConfig, Layout, generate_layout};
+use vumara_layout::{
+    AreaBlocks, Assignment, GeneratorConfig, Layout, generate_layout, generate_through_layout,
+};
 
 fn generate(sensor_count: u32, seed: u64, hub_zipf_exponent: f64) -> Layout {
     let train_count = sensor_count / 15;
@@ -100,4 +102,22 @@ fn invalid_parameters_are_named() {
         let message = generate_layout(&config).unwrap_err().to_string();
         assert!(message.starts_with(expected), "{message}");
     }
+}
+
+/// Block H4-1455 crosses another line so shallowly that it is drawn within 1 m of it.
+#[test]
+#[should_panic(expected = "lies on")]
+fn generated_lines_that_cross_can_be_in_different_areas() {
+    let layout = generate_through_layout(&GeneratorConfig::default()).unwrap();
+    let areas = [("crossing", "H4-1455"), ("rest", "*")].map(|(name, blocks)| AreaBlocks {
+        name: name.into(),
+        blocks: vec![blocks.into()],
+    });
+    let assignment = Assignment::from_lists(&layout, &areas).unwrap();
+    layout
+        .partition(&assignment)
+        .unwrap()
+        .network
+        .check()
+        .unwrap();
 }
