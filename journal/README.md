@@ -130,6 +130,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [byzantine-faults](byzantine-faults.md) †: the behaviours of a lying replica.
 - [history-checker](history-checker.md): finding broken promises from what clients saw.
 - [histories-across-epochs](histories-across-epochs.md): checking recoveries and upgrades, and the second release.
+- [real-links](real-links.md): a radio for each train in the harness and the simulator, and what today's client does on it.
 - [load-generator](load-generator.md): offering 50x load without hiding delay.
 - [deadlock-free-routes](deadlock-free-routes.md): routes for simulated trains that conflict and never deadlock.
 - [final-check](final-check.md): an independent check of parallel sets.

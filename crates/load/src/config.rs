@@ -5,16 +5,17 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use vumara_layout::AreaId;
+use vumara_link_model::LinkProfile;
 use vumara_protocol::{DeviceRoster, REPLICA_COUNT, ReplicaId};
 
-use crate::LoadError;
+use crate::{LoadError, RadioClass, RadioFlood};
 
 const MAX_THREAD_COUNT: usize = 1024;
 /// The dispatchers before it are left to operators.
 pub(crate) const STOP_ALL_DISPATCHER: u32 = 2;
 /// So many dispatchers at the end of the roster send restrictions and resolve incidents.
 pub(crate) const SCRIPTED_DISPATCHER_COUNT: u32 = 3;
-const MAX_TIME_S: f64 = 1e9;
+pub(crate) const MAX_TIME_S: f64 = 1e9;
 const LOAD_FACTORS: RangeInclusive<f64> = 0.01..=1000.0;
 
 /// When devices send within their period.
@@ -131,8 +132,14 @@ pub struct LoadConfig {
     pub send_interval_us: Option<u64>,
     /// The part of the railway to drive.
     pub share: Share,
-    /// Added to every round trip between a device and a replica.
+    /// Added to every round trip between a replica and a device that has no radio or trackside link.
     pub device_round_trip_ms: f64,
+    /// A run with any cannot be resumed.
+    pub radios: Vec<RadioClass>,
+    /// They may overlap.
+    pub radio_floods: Vec<RadioFlood>,
+    /// With it, each connection set of sensors or controllers has its own link.
+    pub trackside_link: Option<LinkProfile>,
     /// They may overlap.
     pub isolations: Vec<Isolation>,
     /// Devices that reach only some replicas.
@@ -191,6 +198,9 @@ impl LoadConfig {
             send_interval_us: None,
             share: Share { index: 0, count: 1 },
             device_round_trip_ms: 0.0,
+            radios: Vec::new(),
+            radio_floods: Vec::new(),
+            trackside_link: None,
             isolations: Vec::new(),
             partial_reach: None,
             initial_load_factor: 1.0,
@@ -256,6 +266,13 @@ impl LoadConfig {
             check_range("load_steps.at_s", step.at_s, 0.0..=MAX_TIME_S)?;
             check_range("load_steps.factor", step.factor, LOAD_FACTORS)?;
         }
+        self.radios.iter().try_for_each(RadioClass::validate)?;
+        self.radio_floods
+            .iter()
+            .try_for_each(RadioFlood::validate)?;
+        self.trackside_link
+            .iter()
+            .try_for_each(LinkProfile::validate)?;
         for isolation in &self.isolations {
             check_range("isolations.at_s", isolation.at_s, 0.0..=MAX_TIME_S)?;
             let duration_s = isolation.duration_s.unwrap_or(0.0);
@@ -310,7 +327,7 @@ impl LoadConfig {
     }
 }
 
-fn check_range<T: PartialOrd + std::fmt::Display>(
+pub(crate) fn check_range<T: PartialOrd + std::fmt::Display>(
     field: &'static str,
     value: T,
     range: RangeInclusive<T>,

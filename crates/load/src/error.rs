@@ -32,4 +32,6 @@ pub enum LoadError {
     Layout(#[from] vumara_layout::LayoutError),
     #[error("load generator I/O failed: {0}")]
     Io(#[from] std::io::Error),
+    #[error("link.{0}")]
+    InvalidLink(#[from] vumara_link_model::ProfileError),
 }

@@ -3,7 +3,7 @@
 //! Each thread simulates one region of the railway and owns its connections. All times are
 //! microseconds of [`vumara_client::read_monotonic_us`]. `docs/testing.md` is the manual.
 //!
-//! Trains request every 2 s and within 20 ms of leaving a block, and sensors report every
+//! Trains request every 2 s, or at the period of their [`RadioClass`], and within 20 ms of leaving a block, and sensors report every
 //! `report_interval_ms` and within 20 ms of a change. The clients add the inputs that notifications
 //! cause. The devices of one thread share a client, and so its certified heights. Start-up takes
 //! one period at the full rate.
@@ -18,6 +18,7 @@ mod error;
 mod fleet;
 mod generator;
 mod incidents;
+mod links;
 mod member;
 mod network;
 mod permission_monitor;
@@ -36,7 +37,8 @@ pub use config::{
 };
 pub use error::LoadError;
 pub use generator::{LoadGenerator, serve_stdio};
+pub use links::{DatagramSockets, Deadlines, Interval, RadioClass, RadioFlood};
 pub use result::{
-    AreaResult, CatchUp, LoadResult, Progress, ReplicaObservation, ScheduleLag, Traffic,
+    AreaResult, CatchUp, LinkResult, LoadResult, Progress, ReplicaObservation, ScheduleLag, Traffic,
 };
 pub use wait_log::{SLOT_US, WaitHistogram, WaitLog, WaitSlot, WaitSummary};

@@ -7,7 +7,7 @@ use vumara_client::Micros;
 use vumara_protocol::REPLICA_COUNT;
 use vumara_railway::Statistics;
 
-use crate::{WaitLog, WaitSlot};
+use crate::{Deadlines, WaitLog, WaitSlot};
 
 /// Live counters. They cover start-up too.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -132,7 +132,7 @@ impl ScheduleLag {
     }
 }
 
-/// The TCP payload on the trains' connections, to and from all replicas.
+/// The TCP payload on the connections of the trains without a radio, to and from all replicas.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the names state the units")]
 pub struct Traffic {
@@ -165,6 +165,48 @@ pub struct AreaResult {
     pub distance_m: u64,
 }
 
+/// One [`crate::RadioClass`], or all trackside links. Waits omit the time in which a link carries nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkResult {
+    /// That of the class, or "trackside".
+    pub name: String,
+    /// `None` for the trackside links, whose waits are in [`LoadResult::reports`].
+    pub deadlines: Option<Deadlines>,
+    /// One per train, or per connection set.
+    pub link_count: u64,
+    /// The trains' requests, which no other log has.
+    pub waits: WaitLog,
+    /// From each train's start to its first permission to move.
+    pub first_permissions: WaitLog,
+    /// The certified answers during the measurement, including those to repetitions.
+    pub answer_count: u64,
+    /// Up and down, during the measurement.
+    pub traffic: [vumara_link_model::Traffic; 2],
+    /// Up and down, before it.
+    pub start_traffic: [vumara_link_model::Traffic; 2],
+    /// What the trains covered during the measurement.
+    pub distance_m: u64,
+    /// See [`Statistics::braking_count`].
+    pub braking_count: u64,
+    /// The trains that have a part in it.
+    pub braking_train_count: u64,
+}
+
+impl LinkResult {
+    /// Adds all but the wait logs.
+    fn add_counts(&mut self, other: &Self) {
+        self.link_count += other.link_count;
+        self.answer_count += other.answer_count;
+        for direction in 0..2 {
+            self.traffic[direction] += other.traffic[direction];
+            self.start_traffic[direction] += other.start_traffic[direction];
+        }
+        self.distance_m += other.distance_m;
+        self.braking_count += other.braking_count;
+        self.braking_train_count += other.braking_train_count;
+    }
+}
+
 /// The outcome of a run. Waits cover the inputs that were scheduled during the measurement.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -173,7 +215,7 @@ pub struct LoadResult {
     pub start_us: Micros,
     /// The end of the measurement, and the start of the drain.
     pub end_us: Micros,
-    /// The trains' requests.
+    /// The requests of the trains without a radio.
     pub requests: WaitLog,
     /// Those of them in a network whose path is in one area, which stays available to the train.
     pub unaffected_requests: WaitLog,
@@ -219,6 +261,8 @@ pub struct LoadResult {
     pub railway: Statistics,
     /// Empty for one cluster.
     pub areas: Vec<AreaResult>,
+    /// Each class of radios, and then the trackside links.
+    pub links: Vec<LinkResult>,
     /// The permissions of a network's trains that were compared with their certified replies.
     pub checked_permission_count: u64,
     /// The 7 replicas of each area in turn.
@@ -266,6 +310,11 @@ impl LoadResult {
         ]
         .into_iter()
         .chain(self.areas.iter_mut().map(|area| &mut area.waits))
+        .chain(
+            self.links
+                .iter_mut()
+                .flat_map(|it| [&mut it.waits, &mut it.first_permissions]),
+        )
     }
 
     /// Adds the result of another part of the railway, measured on the same clock.
@@ -280,6 +329,12 @@ impl LoadResult {
         }
         if self.areas.is_empty() {
             self.areas = other.areas;
+        }
+        for (total, part) in self.links.iter_mut().zip(&other.links) {
+            total.add_counts(part);
+        }
+        if self.links.is_empty() {
+            self.links = other.links;
         }
         self.checked_permission_count += other.checked_permission_count;
         self.repeated_request_count += other.repeated_request_count;

@@ -29,10 +29,6 @@ impl Schedule {
         }
     }
 
-    pub(crate) fn period_us(&self) -> Micros {
-        self.period_us
-    }
-
     /// Continues from `now`, with the nominal period divided by `load_factor`.
     pub(crate) fn start(&mut self, now: Micros, load_factor: f64) {
         self.period_us = ((self.nominal_period_us as f64 / load_factor) as Micros).max(1);
@@ -71,6 +67,50 @@ impl Schedule {
             self.update_due_time();
             due
         })
+    }
+}
+
+/// Schedules with their own periods. The devices of each are numbered after those of the previous one.
+#[derive(Default)]
+pub(crate) struct Schedules {
+    /// Each with its first device.
+    items: Vec<(u32, Schedule)>,
+}
+
+impl Schedules {
+    pub(crate) fn add_schedule(&mut self, schedule: Schedule) {
+        let first_index =
+            (self.items.last()).map_or(0, |(index, it)| index + it.phases.len() as u32);
+        self.items.push((first_index, schedule));
+    }
+
+    #[inline]
+    pub(crate) fn get_period_us(&self, index: u32) -> Micros {
+        self.items[self.items.partition_point(|it| it.0 <= index) - 1]
+            .1
+            .period_us
+    }
+
+    /// See [`Schedule::start`].
+    pub(crate) fn start(&mut self, now: Micros, load_factor: f64) {
+        self.items
+            .iter_mut()
+            .for_each(|it| it.1.start(now, load_factor));
+    }
+
+    pub(crate) fn next_due_us(&self) -> Micros {
+        self.items
+            .iter()
+            .map(|it| it.1.next_due_us)
+            .fold(Micros::MAX, Micros::min)
+    }
+
+    /// See [`Schedule::pop_due`].
+    #[inline]
+    pub(crate) fn pop_due(&mut self, limit_us: Micros) -> Option<(u32, Micros)> {
+        let (first_index, schedule) = self.items.iter_mut().min_by_key(|it| it.1.next_due_us)?;
+        let (index, due_us) = schedule.pop_due(limit_us)?;
+        Some((*first_index + index, due_us))
     }
 }
 

@@ -10,6 +10,7 @@ use vumara_protocol::{DeviceId, DeviceKeys, REPLICA_COUNT};
 use vumara_railway::{Plan, Region};
 use vumara_service::raise_open_file_limit;
 
+use crate::links::assign_classes;
 use crate::{LoadConfig, LoadError};
 
 /// How often a train sends a request.
@@ -54,10 +55,24 @@ impl Sizing {
             .iter()
             .map(|it| it.roster.sensor_count + list_driven_controllers(it).len() as u32)
             .sum();
-        let set_count = count_sets(config, train_count, sensor_count, 1) as f64;
+        // Before the plan exists, a class without a count may have every train.
+        let radio_counts = config
+            .radios
+            .iter()
+            .map(|it| it.train_count.unwrap_or(train_count));
+        let radio_count = radio_counts
+            .clone()
+            .fold(0, u32::saturating_add)
+            .min(train_count);
+        let train_counts = [train_count - radio_count, radio_count];
+        let radio_rates = radio_counts
+            .zip(&config.radios)
+            .map(|(count, it)| f64::from(count) * 1e3 / it.request_period_ms as f64);
+        let set_count = count_sets(config, train_counts, sensor_count, 1) as f64;
         let factors = config.load_steps.iter().map(|step| step.factor);
         let input_rate = factors.fold(config.initial_load_factor, f64::max)
-            * (f64::from(train_count) * 1e6 / REQUEST_PERIOD_US as f64
+            * (f64::from(train_counts[0]) * 1e6 / REQUEST_PERIOD_US as f64
+                + radio_rates.sum::<f64>()
                 + f64::from(sensor_count) * 1e3 / cluster.parameters.report_interval_ms as f64);
         let is_multiplexed = input_rate >= COALESCING_INPUT_RATE * set_count;
         let send_interval_us = (config.send_interval_us).unwrap_or(if is_multiplexed {
@@ -72,7 +87,7 @@ impl Sizing {
         let thread_count = ((core_load / TARGET_UTILIZATION).ceil() as usize).min(core_count / 2);
         let is_busy = 4.0 * core_load > core_count as f64;
         // Regions differ in size, so a process is planned to use 70% of its limit.
-        let set_count = count_sets(config, train_count, sensor_count, clusters.len()) as f64;
+        let set_count = count_sets(config, train_counts, sensor_count, clusters.len()) as f64;
         let socket_count = set_count * REPLICA_COUNT as f64 / share_count;
         let process_count = process_file_limit.map_or(1, |limit| {
             (socket_count / (0.7 * limit as f64)).ceil().max(1.0) as usize
@@ -87,9 +102,15 @@ impl Sizing {
     }
 }
 
-/// At its start, a train connects to every area.
-fn count_sets(config: &LoadConfig, train_count: u32, sensor_count: u32, area_count: usize) -> u64 {
-    u64::from(train_count.div_ceil(config.trains_per_connection)) * area_count as u64
+/// `train_counts` are those without and with a radio. At its start, a train connects to every area.
+fn count_sets(
+    config: &LoadConfig,
+    train_counts: [u32; 2],
+    sensor_count: u32,
+    area_count: usize,
+) -> u64 {
+    u64::from(train_counts[0].div_ceil(config.trains_per_connection) + train_counts[1])
+        * area_count as u64
         + u64::from(sensor_count.div_ceil(config.sensors_per_connection))
         + (area_count as u64 - 1)
 }
@@ -134,6 +155,8 @@ pub(crate) struct Setup {
     controllers: Vec<Controllers>,
     pub(crate) network: Option<Arc<NetworkSetup>>,
     pub(crate) plan: Arc<Plan>,
+    /// By train: the index of its class in [`LoadConfig::radios`].
+    pub(crate) radio_classes: Vec<Option<usize>>,
     pub(crate) send_interval_us: u64,
     pub(crate) min_poll_interval_us: u64,
     /// Over all shares.
@@ -209,6 +232,7 @@ impl Setup {
             Some(network) => Plan::for_network(&network.merged, train_count, config.seed)?,
             None => Plan::new(clusters[0].load_layout()?, train_count, config.seed)?,
         });
+        let radio_classes = assign_classes(&config.radios, &plan)?;
         // Consecutive regions form a share, so shares do not depend on their thread counts.
         let regions = plan.split_regions(config.share.count * sizing.thread_count);
         let region_count = regions.len();
@@ -234,9 +258,11 @@ impl Setup {
             clusters[0].controls_switches && !plan.layout().block_switches(**block).is_empty()
         };
         let count_sockets = |(_, region): &IndexedRegion| {
+            let has_radio = |train: &u32| radio_classes[*train as usize].is_some();
+            let radio_count = region.trains.clone().filter(has_radio).count() as u32;
             let set_count = count_sets(
                 &config,
-                region.trains.len() as u32,
+                [region.trains.len() as u32 - radio_count, radio_count],
                 (region.blocks.len() + region.blocks.iter().filter(is_controlled).count()) as u32,
                 clusters.len(),
             );
@@ -259,6 +285,7 @@ impl Setup {
                 controllers,
                 network,
                 plan,
+                radio_classes,
                 send_interval_us: sizing.send_interval_us,
                 min_poll_interval_us: sizing.min_poll_interval_us,
                 region_count,

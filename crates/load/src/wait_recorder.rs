@@ -118,14 +118,35 @@ impl WaitRecorder {
     /// Ends the waits of `ticket` and all lower tickets at `now`.
     #[inline]
     pub(crate) fn end_waits(&mut self, now: Micros, pending: &mut PendingWaits, ticket: Ticket) {
+        let count = self.settle_tickets(pending, ticket);
+        self.record_answered_waits(&pending.scheduled_us[..count], now);
+        for scheduled_us in pending.scheduled_us.drain(..count) {
+            self.live.record_wait(scheduled_us, now, true);
+        }
+    }
+
+    /// Like [`Self::end_waits`], but shortens each wait by what `measure_excuse` returns for its scheduled time.
+    pub(crate) fn end_excused_waits(
+        &mut self,
+        now: Micros,
+        pending: &mut PendingWaits,
+        ticket: Ticket,
+        measure_excuse: impl Fn(Micros) -> Micros,
+    ) {
+        let count = self.settle_tickets(pending, ticket);
+        for scheduled_us in pending.scheduled_us.drain(..count) {
+            self.record_wait(scheduled_us, now - measure_excuse(scheduled_us), true);
+        }
+    }
+
+    /// Returns how many waits `ticket` ends.
+    #[inline]
+    fn settle_tickets(&mut self, pending: &mut PendingWaits, ticket: Ticket) -> usize {
         let count = ticket.0.saturating_sub(pending.settled_ticket.0);
         pending.settled_ticket.0 += count;
         self.pending_count -= count;
         self.answered_count += count;
-        self.record_answered_waits(&pending.scheduled_us[..count as usize], now);
-        for scheduled_us in pending.scheduled_us.drain(..count as usize) {
-            self.live.record_wait(scheduled_us, now, true);
-        }
+        count as usize
     }
 
     /// Records one device's waits from the ascending `scheduled_times_us`.

@@ -47,5 +47,5 @@ pub use error::RailwayError;
 pub use plan::{Plan, count_train_capacity, suggest_train_count};
 pub use region::Region;
 pub use simulation::{Railway, Rescue};
-pub use statistics::Statistics;
+pub use statistics::{Motion, Statistics};
 pub use switches::{SwitchFailure, SwitchReading};

@@ -243,6 +243,14 @@ impl Plan {
         self.circuits[self.trains[train as usize].circuit_index as usize].find_local_area()
     }
 
+    /// Returns the area of the block in which the head of `train` starts.
+    pub fn get_start_area(&self, train: u32) -> AreaId {
+        let train = &self.trains[train as usize];
+        self.circuits[train.circuit_index as usize]
+            .get_step(train.start_position)
+            .area
+    }
+
     /// Lists the areas on the routes of `trains`.
     pub fn list_areas(&self, trains: Range<u32>) -> BTreeSet<AreaId> {
         let trains = &self.trains[trains.start as usize..trains.end as usize];

@@ -12,6 +12,9 @@ pub struct Statistics {
     pub blocks_entered: u64,
     /// The distance that all trains have covered since their odometers were reset.
     pub distance_m: u64,
+    /// How often since then a train has begun to brake for lack of an answer: at the end of its
+    /// permission, although it had no station stop there, and knew of no obstacle but an `Unknown` block.
+    pub braking_count: u64,
     /// How often a train's head has crossed from a berth into shared track since then.
     pub junction_entry_count: u64,
     /// How often a train's head has crossed into another area since then.
@@ -33,12 +36,21 @@ pub struct Statistics {
     pub stalled_train_count: u64,
 }
 
+/// One train's part in [`Statistics`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "Statistics documents the fields")]
+pub struct Motion {
+    pub distance_m: u64,
+    pub braking_count: u64,
+}
+
 impl std::iter::Sum for Statistics {
     fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
         parts.fold(Self::default(), |total, part| Self {
             train_count: total.train_count + part.train_count,
             blocks_entered: total.blocks_entered + part.blocks_entered,
             distance_m: total.distance_m + part.distance_m,
+            braking_count: total.braking_count + part.braking_count,
             junction_entry_count: total.junction_entry_count + part.junction_entry_count,
             border_crossing_count: total.border_crossing_count + part.border_crossing_count,
             collision_count: total.collision_count + part.collision_count,

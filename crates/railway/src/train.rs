@@ -11,7 +11,7 @@ use crate::switches::{MAX_MOVE_DURATION_S, Switches};
 const STOP_TOLERANCE_M: f64 = 0.01;
 /// 20 km/h, from which a train can stop short of anything that it sees.
 const ON_SIGHT_SPEED_M_S: f64 = 20.0 / 3.6;
-/// How early a train asks for shared track: one request period and a margin, in real time.
+/// How early a train asks for track by default: one request period and a margin, in real time.
 const REQUEST_LEAD_TIME_S: f64 = 3.0;
 /// A standing train asks for shared track that starts within this distance.
 const MIN_APPROACH_DISTANCE_M: f64 = 100.0;
@@ -55,6 +55,14 @@ pub(crate) struct Train {
     remaining_dwell_s: Option<f64>,
     /// The simulated time since the train last moved.
     pub standstill_s: f64,
+    /// How early it asks for track, in real time.
+    pub lead_time_s: f64,
+    /// Whether its newest reply names an obstacle that the service cannot remove.
+    pub is_obstructed: bool,
+    /// Whether `stop_distance_m` is the distance to a station stop or a reversal.
+    has_scheduled_stop: bool,
+    is_braking: bool,
+    pub braking_count: u64,
     pub entered_block_count: u64,
     pub distance_m: f64,
     pub junction_entry_count: u64,
@@ -106,6 +114,11 @@ impl Train {
             served_position: position - u64::from(step.reverses),
             remaining_dwell_s: None,
             standstill_s: 0.0,
+            lead_time_s: REQUEST_LEAD_TIME_S,
+            is_obstructed: false,
+            has_scheduled_stop: false,
+            is_braking: false,
+            braking_count: 0,
             entered_block_count: 0,
             distance_m: 0.0,
             junction_entry_count: 0,
@@ -168,7 +181,7 @@ impl Train {
     }
 
     fn update_stop_distance(&mut self, circuit: &Circuit) {
-        self.stop_distance_m = 0.0;
+        (self.stop_distance_m, self.has_scheduled_stop) = (0.0, false);
         for position in self.head_position..self.permitted_end_position {
             let step = circuit.get_step(position);
             self.stop_distance_m += if position == self.head_position {
@@ -176,7 +189,9 @@ impl Train {
             } else {
                 f64::from(step.length_m)
             };
-            if step.is_stop && position > self.served_position {
+            let is_unserved = position > self.served_position;
+            self.has_scheduled_stop = (step.is_stop || step.reverses) && is_unserved;
+            if step.is_stop && is_unserved {
                 break;
             }
         }
@@ -207,6 +222,10 @@ impl Train {
         } else {
             0.0
         };
+        let is_braking = safe_speed_m_s < self.speed_m_s;
+        let has_reason = self.has_scheduled_stop || self.is_obstructed || self.is_on_sight;
+        let was_braking = std::mem::replace(&mut self.is_braking, is_braking);
+        self.braking_count += u64::from(is_braking && !was_braking && !has_reason);
         self.speed_m_s = (self.speed_m_s + specification.acceleration_m_s2 * interval_s)
             .min(specification.max_speed_m_s)
             .min(self.speed_limit_m_s)
@@ -312,8 +331,12 @@ impl Train {
         } else {
             MAX_MOVE_DURATION_S
         };
-        let lead_time_s = REQUEST_LEAD_TIME_S * motion_speedup + switch_time_s;
-        let approach_distance_m = self.compute_approach_distance_m(self.speed_m_s, lead_time_s);
+        let lead_time_s = self.lead_time_s * motion_speedup + switch_time_s;
+        // A longer lead time leaves room to accelerate.
+        let extra_time_s = (self.lead_time_s - REQUEST_LEAD_TIME_S).max(0.0) * motion_speedup;
+        let speed_m_s = (self.speed_m_s + self.specification.acceleration_m_s2 * extra_time_s)
+            .min(self.specification.max_speed_m_s);
+        let approach_distance_m = self.compute_approach_distance_m(speed_m_s, lead_time_s);
         let path_distance_m =
             self.compute_approach_distance_m(self.specification.max_speed_m_s, lead_time_s);
         // A block behind the rear can be named again only after its release is certified.

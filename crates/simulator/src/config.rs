@@ -1,6 +1,6 @@
 //! What is fixed for one simulation.
 
-use crate::{MILLISECOND, Micros, Random, SECOND, SwitchConfig, Topology};
+use crate::{LinkProfile, MILLISECOND, Micros, Random, SECOND, SwitchConfig, Topology};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use vumara_consensus::Settings;
@@ -28,6 +28,8 @@ pub struct Config {
     pub topology: Topology,
     /// The one-way delay between a client and a replica.
     pub device_delay_us: Micros,
+    /// Puts each client behind its own link, which adds to that delay. Its silences do not count as waits.
+    pub device_link: Option<LinkProfile>,
     /// The mean time between two requests of a train's application.
     pub request_interval_us: Micros,
     /// The processor time of messages, signatures and inputs, in percent of a current server's.
@@ -73,6 +75,7 @@ impl Default for Config {
             },
             topology: Topology::with_delay(MILLISECOND),
             device_delay_us: MILLISECOND,
+            device_link: None,
             request_interval_us: 120 * MILLISECOND,
             processor_percent: 0,
             processor_slowdowns: [1; _],
@@ -118,6 +121,7 @@ impl Config {
                 },
             },
             device_delay_us: choose(&[100, 5_000]),
+            device_link: None,
             // At the longer interval, most changes reach a train through a notification.
             request_interval_us: [120, 120, 120, 700][seed as usize / 4 % 4] * MILLISECOND,
             processor_percent: choose(&[0, 100]),

@@ -74,6 +74,7 @@ mod areas;
 mod campaign;
 mod config;
 mod deployment;
+mod device_links;
 mod device_network;
 mod dispatchers;
 mod fault;
@@ -97,7 +98,7 @@ mod switches;
 mod topology;
 mod world;
 
-pub use areas::AREA_UPGRADE_SEED_OFFSET;
+pub use areas::{AREA_UPGRADE_SEED_OFFSET, Radio, run_radio_seed};
 pub use campaign::{Summary, interleave_seeds, run_campaign};
 pub use config::Config;
 pub use fault::{Behaviour, Damage, Fault, FaultId, Healing, LinkSet, MessageKind, Stop};
@@ -115,6 +116,7 @@ pub use simulation::Simulation;
 pub use switches::SwitchConfig;
 pub use topology::Topology;
 pub use vumara_consensus::Micros;
+pub use vumara_link_model::LinkProfile;
 
 /// One millisecond of virtual time.
 pub const MILLISECOND: Micros = 1_000;

@@ -223,6 +223,7 @@ impl Simulation {
         (0..CLIENT_COUNT).for_each(|index| add_deadline(self.fleet.next_deadline(index, world)));
         add_deadline(self.next_check_at);
         add_deadline(world.load.due_at);
+        add_deadline(world.device_network.next_deadline());
         earliest
     }
 
@@ -256,7 +257,8 @@ impl Simulation {
             Some(client_index @ ..CLIENT_COUNT) => {
                 self.fleet.run_client(client_index, &mut self.world)
             }
-            Some(_) => self.world.run_load(),
+            Some(index) if index == CLIENT_COUNT + 1 => self.world.run_load(),
+            Some(_) => self.world.run_device_links(),
         }
         if self.world.operator.chain.number() != configuration_number {
             self.fleet.handle_change(&mut self.world);

@@ -105,7 +105,7 @@ impl World {
             faults: ActiveFaults::default(),
             behaviours: Vec::new(),
             network: Network::default(),
-            device_network: DeviceNetwork::default(),
+            device_network: DeviceNetwork::new(&config),
             load: Load::new(config.spare_block_count),
             waits: Waits::default(),
             operator: Operator::new(&deployment),

@@ -14,14 +14,16 @@ use vumara_config::ClusterConfig;
 use vumara_history::Header;
 use vumara_launcher::{Interrupt, supervise_command};
 use vumara_layout::Layout;
-use vumara_load::{Isolation, LoadConfig, LoadGenerator, PartialReach};
+use vumara_load::{Interval, Isolation, LoadConfig, LoadGenerator, PartialReach, RadioFlood};
 
 use crate::deployment::Deployment;
 use crate::report::outage::ScheduleClock;
-use crate::scenario::{FaultKind, Occurrence, Scenario};
+use crate::scenario::{FaultKind, MAX_DURATION_S, Occurrence, Scenario};
 
 pub use share::{ShareResult, merge_shares, read_share};
 pub use standalone::{LoadArguments, run_load};
+
+const DEFAULT_RADIO_FLOOD_BYTES_PER_S: u64 = 10_000;
 
 pub fn build_load_config(
     scenario: &Scenario,
@@ -43,6 +45,20 @@ pub fn build_load_config(
                 .filter(|&end_s| end_s <= scenario.duration_s)
                 .map(|end_s| end_s - occurrence.start_s),
         });
+    let radio_floods = (deployment.areas.iter())
+        .flat_map(|area| area.expand_faults(scenario))
+        .filter(|occurrence| get_fault(occurrence).kind == FaultKind::FloodRadios)
+        .map(|occurrence| RadioFlood {
+            area: get_fault(&occurrence).area,
+            replicas: occurrence.replicas.iter().collect(),
+            interval: Interval {
+                at_s: occurrence.start_s,
+                duration_s: get_fault(&occurrence).duration_s.unwrap_or(MAX_DURATION_S),
+            },
+            bytes_per_s: get_fault(&occurrence)
+                .bytes_per_s
+                .unwrap_or(DEFAULT_RADIO_FLOOD_BYTES_PER_S),
+        });
     let failing_areas = deployment.areas.iter().filter(|area| {
         let mut occurrences = area.expand_faults(scenario);
         occurrences.retain(|occurrence| !get_fault(occurrence).keep_local_devices);
@@ -59,11 +75,14 @@ pub fn build_load_config(
         motion_speedup: scenario.railway.motion_speedup,
         phase: scenario.railway.phase,
         trains_per_connection: connections.trains_per_connection,
-        sensors_per_connection: connections.sensors_per_connection,
+        sensors_per_connection: scenario.get_sensors_per_connection(),
         uses_notifications: connections.uses_notifications,
         thread_count: scenario.load.thread_count,
         send_interval_us: scenario.load.send_interval_us,
         device_round_trip_ms: scenario.network.device_round_trip_ms,
+        radios: scenario.radios.iter().map(|it| it.0.clone()).collect(),
+        radio_floods: radio_floods.collect(),
+        trackside_link: scenario.trackside_link.map(|it| it.0),
         isolations: isolations.collect(),
         partial_reach: (connections.partial_reach_count > 0).then(|| PartialReach {
             connection_set_count: connections.partial_reach_count,

@@ -58,6 +58,10 @@ pub fn run_load(arguments: LoadArguments) -> Result<ExitCode> {
         index: arguments.share_index,
         count: arguments.share_count,
     };
+    ensure!(
+        !arguments.resume || scenario.radios.is_empty(),
+        "--resume conflicts with radios, whose trains start at their initial positions"
+    );
     let mut config = build_load_config(&scenario, &deployment, history_directory);
     config.share = share;
     // Machines share no monotonic clock, so the history is recorded in Unix time.

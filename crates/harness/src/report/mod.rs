@@ -7,7 +7,7 @@
 //!   the drain ends outside an outage
 //! - `warnings`: For example, 3 replicas lied without a restart in between, which may exceed the
 //!   fault limit. Violations still count.
-//! - `deadline_met`: No counted wait exceeded 1 s.
+//! - `deadline_met`: No counted wait exceeded 1 s, and each of `links` met its own deadlines.
 //! - `max_wait_without_allowances_ms`: The longest wait if every outage ends at its heal, or at the
 //!   start of the fifth process
 //! - `requests`, `reports`, `changed_reports`, `commands`: `offered`, `answered` and `excluded`
@@ -18,8 +18,10 @@
 //!   `vumara_load::reactions`
 //! - `railway`: `distance_m`, `junction_entry_count` and `switch_move_count` during the measurement,
 //!   collisions, derailments, deadlocks, and `handover_share`: trains that entered a block which another had released
+//! - `links[]`: Each class of radios, and the trackside links: the trains' `requests`, which no other
+//!   field counts, their `first_permissions`, the traffic `up` and `down`, distance and brakings
 //! - `load_cpu_s`, `train_traffic`: The generator's CPU time, and the bytes, writes and reads on
-//!   the trains' connections
+//!   the connections of trains without a radio
 //! - `recovery_ms`, `outages`: From a heal until earlier inputs are answered and waits are under 1
 //!   s
 //! - `replicas[]`: CPU time, bytes, peak memory, outvoted answers, and what power losses undid.
@@ -36,6 +38,7 @@
 //! that `is_failing` has an outage, and does not count. `border_handovers` are those of track
 //! beyond a border, and `railway.border_crossing_count` counts the crossings of trains' heads.
 
+mod links;
 pub mod outage;
 mod output;
 mod summary;
@@ -56,6 +59,7 @@ use vumara_server::ReplicaStatus;
 
 use crate::replica::PowerLossCounts;
 use crate::scenario::{FaultKind, Occurrence};
+use links::LinkReport;
 use outage::{
     Outage, Recovery, SlotOutcome, ends_outside_outages, is_excluded, measure_recoveries,
     measure_unexcused_wait_us,
@@ -92,12 +96,13 @@ pub struct Report {
     pub stop_all: WaitReport,
     pub railway: RailwayReport,
     pub areas: Vec<AreaReport>,
+    pub links: Vec<LinkReport>,
     pub recovery_ms: Option<f64>,
     pub replicas: Vec<ReplicaReport>,
     pub faults: Vec<FaultReport>,
 
     pub format_version: u32,
-    /// Whether every wait outside the outages was within [`DEADLINE_MS`].
+    /// Whether every wait outside the outages was within [`DEADLINE_MS`], or the deadlines of its radio.
     pub deadline_met: bool,
     /// The longest wait outside the outages, if each ends at its heal or at the fifth start.
     pub max_wait_without_allowances_ms: f64,
@@ -339,6 +344,7 @@ impl Report {
                 waits: area.waits.summarize(|_, _| true),
                 distance_m: area.distance_m,
             })),
+            links: Vec::from_iter(load.links.iter().map(|it| LinkReport::new(it, outages))),
             recovery_ms: recoveries
                 .iter()
                 .filter_map(|recovery| recovery.duration_us)
@@ -396,7 +402,8 @@ impl Report {
                 "unanswered_count={unanswered_count} inputs at the end"
             ));
         }
-        report.deadline_met = report.compute_max_wait_ms() <= DEADLINE_MS;
+        report.deadline_met = report.compute_max_wait_ms() <= DEADLINE_MS
+            && report.links.iter().all(|it| it.deadline_met);
         let unexcused_count: u64 = [&load.requests, &load.reports, &load.commands]
             .into_iter()
             .flat_map(|log| log.slots.values())

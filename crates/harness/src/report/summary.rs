@@ -46,14 +46,16 @@ pub(super) fn print_summary(report: &Report) -> io::Result<()> {
             )?;
         }
     }
+    print_links(report, output)?;
     print_areas(report, output)?;
     print_replicas(report, output)?;
     writeln!(output)?;
     let railway = &report.railway.statistics;
     writeln!(
         output,
-        "railway: {} km, {} blocks entered, {} collisions, {} deadlocked trains, {:.1}% of trains entered a released block",
+        "railway: {} km, {} brakings for lack of an answer, {} blocks entered, {} collisions, {} deadlocked trains, {:.1}% of trains entered a released block",
         railway.distance_m / 1000,
+        railway.braking_count,
         railway.blocks_entered,
         railway.collision_count,
         railway.deadlocked_train_count,
@@ -118,7 +120,7 @@ pub(super) fn print_summary(report: &Report) -> io::Result<()> {
     writeln!(
         output,
         "deadline: {}, longest wait {:.1} of {DEADLINE_MS} ms, or {:.1} ms without the allowances",
-        if report.deadline_met { "met" } else { "missed" },
+        format_verdict(report.deadline_met),
         report.compute_max_wait_ms(),
         report.max_wait_without_allowances_ms
     )?;
@@ -139,6 +141,66 @@ pub(super) fn print_summary(report: &Report) -> io::Result<()> {
         (false, _) => "FAILED",
     };
     writeln!(output, "result: {verdict}")
+}
+
+fn format_verdict(is_met: bool) -> &'static str {
+    if is_met { "met" } else { "missed" }
+}
+
+fn print_links(report: &Report, output: &mut impl Write) -> io::Result<()> {
+    for link in &report.links {
+        writeln!(
+            output,
+            "\n{}: {} links, {} answers",
+            link.name.escape_debug(),
+            link.link_count,
+            link.answer_count
+        )?;
+        for (name, direction) in [("up", &link.up), ("down", &link.down)] {
+            let traffic = direction.traffic;
+            writeln!(
+                output,
+                "  {name}: {} bytes in {} packets per answer; of {} packets, {} overflowed, {} were lost in the air, {} were refused",
+                format_optional(direction.bytes_per_answer),
+                direction
+                    .packets_per_answer
+                    .map_or("-".into(), |it| format!("{it:.1}")),
+                traffic.packet_count,
+                traffic.overflow_count,
+                traffic.air_loss_count,
+                traffic.refused_count
+            )?;
+        }
+        let Some(limits) = link.deadlines else {
+            continue;
+        };
+        let (waits, starts) = (link.requests.waits, link.first_permissions);
+        writeln!(
+            output,
+            "  first permission: {} of {} trains, p50 {:.0} ms, max {:.0} of {} ms",
+            starts.answered, starts.offered, starts.p50_ms, starts.max_ms, limits.start_ms
+        )?;
+        writeln!(
+            output,
+            "  requests: {} of {} answered, p50 {:.0} ms, p99 {:.0} of {} ms, max {:.0} of {} ms",
+            waits.answered,
+            waits.offered,
+            waits.p50_ms,
+            waits.p99_ms,
+            limits.p99_ms,
+            waits.max_ms,
+            limits.max_ms
+        )?;
+        writeln!(
+            output,
+            "  {:.1} km; {} trains braked {} times for lack of an answer; deadlines {}",
+            link.distance_m as f64 / 1e3,
+            link.braking_train_count,
+            link.braking_count,
+            format_verdict(link.deadline_met)
+        )?;
+    }
+    Ok(())
 }
 
 fn print_areas(report: &Report, output: &mut impl Write) -> io::Result<()> {
@@ -193,6 +255,6 @@ fn print_replicas(report: &Report, output: &mut impl Write) -> io::Result<()> {
     Ok(())
 }
 
-fn format_optional(duration_ms: Option<f64>) -> String {
-    duration_ms.map_or("-".into(), |duration_ms| format!("{duration_ms:.0}"))
+fn format_optional(value: Option<f64>) -> String {
+    value.map_or("-".into(), |value| format!("{value:.0}"))
 }

@@ -10,7 +10,7 @@ use crate::report::{
     FaultReport, OccurrenceReport, ReplicaReport, Report, RestartReport, convert_to_ms,
     convert_to_s,
 };
-use crate::scenario::{Fault, Occurrence, Scenario, find_excess_byzantine};
+use crate::scenario::{Fault, FaultKind, Occurrence, Scenario, find_excess_byzantine};
 
 /// Lists the outages of all areas by their start.
 pub fn merge_outages(observations: &[Observations]) -> Vec<Outage> {
@@ -75,7 +75,9 @@ fn add_area(
     effects.sort_by_key(|(occurrence, _)| occurrence.fault_index);
     for (occurrence, effect_count) in effects {
         let fault = &scenario.faults[occurrence.fault_index];
-        let effect_count = effect_count + count_isolated_inputs(fault, occurrence, load);
+        let effect_count = effect_count
+            + count_isolated_inputs(fault, occurrence, load)
+            + count_flood_packets(fault, load);
         if effect_count == 0 {
             report.invalidate(occurrence.describe_missing_effect(fault));
         }
@@ -91,6 +93,18 @@ fn get_observation<'a>(
     replica: ReplicaId,
 ) -> &'a ReplicaObservation {
     &load.replicas[cluster.area as usize * REPLICA_COUNT + replica.index()]
+}
+
+/// The links count the packets of all floods together.
+fn count_flood_packets(fault: &Fault, load: &LoadResult) -> u64 {
+    let links = load
+        .links
+        .iter()
+        .filter(|_| fault.kind == FaultKind::FloodRadios);
+    links
+        .flat_map(|it| it.traffic)
+        .map(|it| it.flood_packet_count)
+        .sum()
 }
 
 /// A partition of all replicas from the devices drops no traffic between replicas.

@@ -34,6 +34,8 @@ use super::{MAX_DURATION_S, check_distinct, check_option, check_range};
 /// - `recover`: Deletes the disks and keys of 3 or 4 replicas, and runs the recovery's commands.
 ///   Dispatchers lift the hold after `duration_s`, if any. The outage ends 2 s after the last
 ///   command, and `disasters` reports when every train was accepted.
+/// - `flood_radios`: Each listed replica sends `bytes_per_s` (10,000) to the radio of each train that
+///   started in its area. The packets exist only in the emulated links. The replica counts as faulty.
 /// - `partition`: Drops traffic between the listed replicas and the others: with `one_way = true`
 ///   only what they send, with `isolate_devices = true` also their devices'.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +61,7 @@ pub enum FaultKind {
     WrongReplies,
     LyingStateTransfer,
     Flood,
+    FloodRadios,
     DuplicateIdentity,
     ImplementationBug,
     FaultyDevices,
@@ -108,6 +111,7 @@ impl FaultKind {
                 | Self::WrongReplies
                 | Self::LyingStateTransfer
                 | Self::Flood
+                | Self::FloodRadios
                 | Self::DuplicateIdentity
                 | Self::ImplementationBug
                 | Self::FalseStatements
@@ -116,12 +120,16 @@ impl FaultKind {
 
     /// Whether the replica's key is available to the other faulty replicas.
     pub fn shares_keys(self) -> bool {
-        self.is_byzantine() && !matches!(self, Self::LyingStateTransfer | Self::ImplementationBug)
+        self.is_byzantine()
+            && !matches!(
+                self,
+                Self::LyingStateTransfer | Self::ImplementationBug | Self::FloodRadios
+            )
     }
 
     /// Whether the fault acts inside the replica, which then runs in the harness binary.
     pub fn is_injected(self) -> bool {
-        (self.is_byzantine() && self != Self::DuplicateIdentity)
+        (self.is_byzantine() && !matches!(self, Self::DuplicateIdentity | Self::FloodRadios))
             || matches!(
                 self,
                 Self::PowerLoss
@@ -200,7 +208,7 @@ pub struct Fault {
     /// What a `clock_offset` adds to the wall clock.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub offset_s: Option<f64>,
-    /// What a `flood` offers each correct replica.
+    /// What a `flood` offers each correct replica, or a `flood_radios` each radio.
     pub bytes_per_s: Option<u64>,
     #[serde(default)]
     pub one_way: bool,
@@ -281,7 +289,11 @@ impl Fault {
                 FaultKind::Throttle,
             ),
             ("cycle_ms", self.cycle_ms.is_some(), FaultKind::Throttle),
-            ("bytes_per_s", self.bytes_per_s.is_some(), FaultKind::Flood),
+            (
+                "bytes_per_s",
+                self.bytes_per_s.is_some() && self.kind != FaultKind::FloodRadios,
+                FaultKind::Flood,
+            ),
             (
                 "device_count",
                 self.device_count.is_some(),

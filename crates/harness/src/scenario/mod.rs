@@ -2,6 +2,7 @@
 
 mod behaviour;
 mod fault;
+mod links;
 mod network;
 mod schedule;
 #[cfg(test)]
@@ -28,10 +29,11 @@ use vumara_server::DeviceSettings;
 
 pub use behaviour::Behaviour;
 pub use fault::{DutyCycle, EndCondition, Fault, FaultKind};
+use links::{Radio, TracksideLink};
 pub use network::Network;
 pub use schedule::{Occurrence, expand_area_faults, find_affected_replicas, find_excess_byzantine};
 
-const MAX_DURATION_S: f64 = 86_400.0;
+pub const MAX_DURATION_S: f64 = 86_400.0;
 pub const SENSORS_PER_TRAIN: u32 = 15;
 const MIN_DEFAULT_SENSOR_COUNT: u32 = 64;
 /// By default each train is stopped this often on average, unless that exceeds the highest rate.
@@ -51,6 +53,8 @@ pub struct Scenario {
     pub railway: Railway,
     pub connections: Connections,
     pub network: Network,
+    pub radios: Vec<Radio>,
+    pub trackside_link: Option<TracksideLink>,
     pub replicas: Replicas,
     pub load: Load,
     pub parameters: Parameters,
@@ -67,6 +71,8 @@ impl Default for Scenario {
             railway: Railway::default(),
             connections: Connections::default(),
             network: Network::default(),
+            radios: Vec::new(),
+            trackside_link: None,
             replicas: Replicas::default(),
             load: Load::default(),
             parameters: Parameters::default(),
@@ -124,7 +130,7 @@ impl Railway {
 #[serde(deny_unknown_fields, default)]
 pub struct Connections {
     pub trains_per_connection: u32,
-    pub sensors_per_connection: u32,
+    sensors_per_connection: Option<u32>,
     pub uses_notifications: bool,
     /// The connection sets that reach only `partial_reach_replicas`.
     pub partial_reach_count: u32,
@@ -135,7 +141,7 @@ impl Default for Connections {
     fn default() -> Self {
         Self {
             trains_per_connection: 1,
-            sensors_per_connection: 100,
+            sensors_per_connection: None,
             uses_notifications: true,
             partial_reach_count: 0,
             partial_reach_replicas: Vec::new(),
@@ -248,6 +254,13 @@ impl Scenario {
         Ok(layout.partition(&Assignment::from_weights(&layout, &weights).context("railway")?)?)
     }
 
+    pub fn get_sensors_per_connection(&self) -> u32 {
+        let default_count = self.trackside_link.map_or(100, |_| 30);
+        self.connections
+            .sensors_per_connection
+            .unwrap_or(default_count)
+    }
+
     /// Returns the interval between stops of single trains, if there are any.
     pub fn get_stop_interval_ms(&self) -> Option<u64> {
         let default_ms = (STOP_INTERVAL_PER_TRAIN_MS / u64::from(self.railway.train_count))
@@ -283,6 +296,15 @@ impl Scenario {
         ensure!(
             self.railway.control_switches || self.load.switch_failure_interval_ms.is_none(),
             "load.switch_failure_interval_ms needs railway.control_switches=true"
+        );
+
+        ensure!(
+            !self.radios.is_empty()
+                || self
+                    .faults
+                    .iter()
+                    .all(|it| it.kind != FaultKind::FloodRadios),
+            "kind=flood_radios needs an entry in radios"
         );
 
         let replicas = &self.replicas;
@@ -363,6 +385,11 @@ impl Scenario {
                 "faults[{index}].keep_local_devices conflicts with railway.area_count={area_count}"
             );
         }
+        for (index, Radio(class)) in self.radios.iter().enumerate() {
+            let name = format!("radios[{index}].areas");
+            (class.areas.iter())
+                .try_for_each(|&area| check_range(&name, area, 0..=area_count - 1))?;
+        }
         ensure!(
             weights.is_empty() || (weights.len() == area_count as usize && !weights.contains(&0)),
             "railway.area_weights={weights:?} must have railway.area_count={area_count} positive entries"
@@ -394,14 +421,16 @@ impl Scenario {
     fn validate_connections(&self) -> Result<()> {
         let Connections {
             trains_per_connection,
-            sensors_per_connection,
             partial_reach_count,
             ref partial_reach_replicas,
             ..
         } = self.connections;
         for (name, count) in [
             ("connections.trains_per_connection", trains_per_connection),
-            ("connections.sensors_per_connection", sensors_per_connection),
+            (
+                "connections.sensors_per_connection",
+                self.get_sensors_per_connection(),
+            ),
         ] {
             check_range(name, count, 1..=u32::MAX)?;
         }

@@ -34,7 +34,7 @@ fn defaults_are_the_national_load_without_faults() {
     let scenario = load_text("seed = 1").unwrap();
     assert_eq!(scenario.railway.train_count, 4_000);
     assert_eq!(scenario.railway.get_sensor_count(), 60_000);
-    assert_eq!(scenario.connections.sensors_per_connection, 100);
+    assert_eq!(scenario.get_sensors_per_connection(), 100);
     assert!(scenario.faults.is_empty());
 }
 
@@ -68,7 +68,7 @@ fn byte_order_mark_and_crlf_are_accepted() {
 #[test]
 fn every_committed_scenario_is_valid() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-    let paths: Vec<_> = ["", "full_size", "limits"]
+    let paths: Vec<_> = ["", "full_size", "limits", "radio"]
         .iter()
         .flat_map(|name| fs::read_dir(directory.join(name)).unwrap())
         .map(|entry| entry.unwrap().path())
@@ -119,6 +119,34 @@ fn errors_name_the_file_the_field_and_the_value() {
         (
             "[[faults]]\nkind = \"throttle\"\nreplicas = [6]\nrunning_percent = 0".to_owned(),
             "running_percent=0",
+        ),
+        (
+            "[[radios]]\ntrain_count = 1".to_owned(),
+            "preset is required",
+        ),
+        (
+            "[[radios]]\npreset = \"gsm\"".to_owned(),
+            "unknown variant `gsm`",
+        ),
+        (
+            "[[radios]]\npreset = \"metro\"\nlink = { rate = 1 }".to_owned(),
+            "unknown field `rate`",
+        ),
+        (
+            "[[radios]]\npreset = \"frmcs\"\nlink = { gap_ms = 70000 }".to_owned(),
+            "link.gap_ms=70000",
+        ),
+        (
+            "[[radios]]\npreset = \"gsm_r\"\nareas = [1]".to_owned(),
+            "radios[0].areas=1",
+        ),
+        (
+            "[trackside_link]\nrate_bit_s = 0".to_owned(),
+            "rate_bit_s=0",
+        ),
+        (
+            "[[faults]]\nkind = \"flood_radios\"\nreplicas = [0]".to_owned(),
+            "needs an entry in radios",
         ),
         (
             "[replicas.consensus]\nmin_hop_bound_us = 1".to_owned(),

@@ -7,11 +7,13 @@ use vumara_client::{
     TrainHandle, read_monotonic_us,
 };
 use vumara_layout::AreaId;
+use vumara_link_model::LinkId;
 use vumara_protocol::prefetch::prefetch_item;
 use vumara_protocol::{Answer, DeviceId, InputKind, Outcome, REPLICA_COUNT};
 
 use super::{Clients, Fleet};
 use crate::CatchUp;
+use crate::links::DeviceLinks;
 use crate::network::Application;
 
 impl Application for Fleet {
@@ -23,11 +25,25 @@ impl Application for Fleet {
         self.client.get_endpoint_mut()
     }
 
+    fn links(&self) -> &DeviceLinks {
+        &self.links
+    }
+
+    fn links_mut(&mut self) -> &mut DeviceLinks {
+        &mut self.links
+    }
+
+    #[inline]
+    fn find_link(&self, connection: ConnectionId) -> Option<LinkId> {
+        let (area, connection) = self.client.split_connection(connection);
+        self.links.find_link(area, connection.group)
+    }
+
     fn get_area(&self, connection: ConnectionId) -> AreaId {
         self.client.split_connection(connection).0
     }
 
-    /// The trains' groups were added first.
+    /// The trains' groups were added first, except those of radios in one cluster.
     fn carries_trains(&self, connection: ConnectionId) -> bool {
         (self.client.split_connection(connection).1.group.0 as usize) < self.train_group_areas.len()
     }
@@ -107,6 +123,7 @@ impl Fleet {
                 ..
             } => {
                 self.certified_count += 1;
+                self.radios.record_trackside_answer();
                 if let Some((recorder, _)) = self.histories.get_mut(area.index()) {
                     recorder.record_acknowledgement(&input, &acknowledgement, now);
                 }
@@ -128,6 +145,7 @@ impl Fleet {
                     recorder.record_certificate(&certificate, now);
                 }
                 if let DeviceHandle::Controller(handle) = device {
+                    self.radios.record_trackside_answer();
                     let index = self.controllers.get_index(area, handle);
                     let Answer {
                         device, outcome, ..
@@ -244,10 +262,17 @@ impl Fleet {
         let train = &mut self.trains[handle.0 as usize];
         let is_measured = (train.pending.get_scheduled_time(ticket))
             .is_some_and(|scheduled_us| self.requests.measured_us.contains(&scheduled_us));
-        self.requests.end_waits(now, &mut train.pending, ticket);
         let was_yielding = self.railway.is_yielding(train.index);
         // A superseded answer may shrink the permission too.
         self.apply_permission(now, handle);
+        let has_radio = self.radios.find_class(handle).is_some();
+        match has_radio {
+            true => self.handle_radio_answer(now, handle, ticket),
+            false => {
+                self.requests
+                    .end_waits(now, &mut self.trains[handle.0 as usize].pending, ticket)
+            }
+        }
         let train = &mut self.trains[handle.0 as usize];
         let Some(reply) = self
             .client
@@ -259,7 +284,10 @@ impl Fleet {
         // A removed train cannot register, and must not keep the others from starting.
         if !train.is_ready && (!reply.authority.is_empty() || reply.is_removed) {
             train.is_ready = true;
-            self.ready_train_count += 1;
+            match has_radio {
+                true => self.radios.record_registration(handle),
+                false => self.ready_train_count += 1,
+            }
         }
         // Unless the train gives blocks back, another front block means an extension.
         let last_held_block = (reply.authority.last()).and_then(|it| self.find_block(it.segment));

@@ -27,6 +27,8 @@ struct PendingRequest {
 struct TrainRequests {
     /// The area with which the train is cut off.
     local_area: Option<AreaId>,
+    /// Its waits then count only for its class of radios.
+    has_radio: bool,
     last_ticket: Ticket,
     /// From the oldest.
     pending: VecDeque<PendingRequest>,
@@ -105,8 +107,9 @@ impl AreaWaits {
     }
 
     /// `local_area` is the area with which the train is cut off, if any.
-    pub(super) fn add_train(&mut self, local_area: Option<AreaId>) {
+    pub(super) fn add_train(&mut self, local_area: Option<AreaId>, has_radio: bool) {
         self.trains.push(TrainRequests {
+            has_radio,
             local_area,
             last_ticket: Ticket::default(),
             pending: VecDeque::new(),
@@ -182,7 +185,10 @@ impl AreaWaits {
         for request in &mut train.pending {
             let is_answered = |it: &mut (AreaId, Ticket)| it.0 == area && it.1 <= ticket;
             let answered_count = request.awaited_areas.extract_if(.., is_answered).count();
-            if answered_count > 0 && recorders.is_reachable(train.local_area, area) {
+            if answered_count > 0
+                && !train.has_radio
+                && recorders.is_reachable(train.local_area, area)
+            {
                 (recorders.areas[area.index()].waits).record_wait(request.scheduled_us, now, true);
             }
         }
@@ -190,14 +196,16 @@ impl AreaWaits {
         let mut settled_ticket = Ticket::OPEN;
         for request in train.pending.drain(..last_index.map_or(0, |it| it + 1)) {
             settled_ticket = request.ticket;
-            recorders.record_request(now, train.local_area, &request, true);
+            if !train.has_radio {
+                recorders.record_request(now, train.local_area, &request, true);
+            }
         }
         settled_ticket
     }
 
     /// Counts the unanswered requests with the time that they have waited until `now`.
     pub(super) fn finish(mut self, now: Micros, result: &mut LoadResult) {
-        for train in &self.trains {
+        for train in self.trains.iter().filter(|it| !it.has_radio) {
             for request in &train.pending {
                 (self.recorders).record_request(now, train.local_area, request, false);
             }

@@ -87,6 +87,15 @@ impl AreaClients {
         GroupId(self.sensor_groups.len() as u32 - 1)
     }
 
+    /// Lists the groups, in the areas' clients, that carry the sensors of the fleet's `group`.
+    pub(super) fn list_sensor_groups(&self, group: GroupId) -> Vec<(AreaId, GroupId)> {
+        Vec::from_iter(
+            self.sensor_groups[group.0 as usize]
+                .iter()
+                .map(|(area, group)| (*area, *group)),
+        )
+    }
+
     /// Also starts opening its sessions.
     pub(super) fn add_train(
         &mut self,
@@ -99,7 +108,10 @@ impl AreaClients {
             request: None,
             key_generations: vec![0; areas.len()],
         });
-        self.waits.add_train(setup.find_cut_off_area(index));
+        self.waits.add_train(
+            setup.find_cut_off_area(index),
+            setup.radio_classes[index as usize].is_some(),
+        );
         let keys = areas.map(|area| (area, setup.derive_train_keys(area, index)));
         let handle = (self.client).add_train(
             read_monotonic_us(),

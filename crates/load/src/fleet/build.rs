@@ -14,20 +14,22 @@ use super::clients::Clients;
 use super::controllers::Controllers;
 use super::dispatchers::{create_dispatchers, create_incident_dispatchers, create_stop_sources};
 use super::epochs::create_stream;
+use super::radios::Radios;
 use super::stops::StopTimer;
 use super::{Fleet, SimulatedSensor, SimulatedTrain, Stage};
+use crate::links::DeviceLinks;
 use crate::reactions::{HandoverTracker, StopAllTracker, StopTracker, SwitchGrantTracker};
-use crate::schedule::Schedule;
+use crate::schedule::{Schedule, Schedules};
 use crate::setup::{IndexedRegion, NetworkSetup, REQUEST_PERIOD_US, Setup};
 use crate::wait_recorder::{PendingWaits, WaitRecorder};
 use crate::{LoadError, LoadResult, Phase};
 
 /// Where one device sends, and when.
-struct Assignment {
+struct Assignment<G = GroupId> {
     phase: u32,
     /// The device's index among those of its class in the region.
     offset: u32,
-    group: GroupId,
+    group: G,
 }
 
 /// Adds the connection sets for the devices at `offsets`, of which the first `partial_set_count` have
@@ -57,19 +59,22 @@ fn assign_devices(
         .collect();
     (offsets.iter().enumerate())
         .map(|(index, &offset)| Assignment {
-            phase: if setup.config.phase == Phase::Uniform {
-                random.random()
-            } else {
-                0
-            },
+            phase: draw_phase(setup, random),
             offset,
             group: groups[index * groups.len() / offsets.len()],
         })
         .collect()
 }
 
+fn draw_phase(setup: &Setup, random: &mut ChaCha8Rng) -> u32 {
+    match setup.config.phase {
+        Phase::Uniform => random.random(),
+        Phase::Synchronized => 0,
+    }
+}
+
 /// Sorts `assignments` by phase.
-fn create_schedule(assignments: &mut [Assignment], period_us: Micros) -> Schedule {
+fn create_schedule<G>(assignments: &mut [Assignment<G>], period_us: Micros) -> Schedule {
     assignments.sort_unstable_by_key(|assignment| (assignment.phase, assignment.offset));
     Schedule::new(
         assignments
@@ -103,9 +108,15 @@ impl Fleet {
 
         // Trains that are cut off together with an area share no connection with others.
         let mut train_offsets = BTreeMap::<_, Vec<u32>>::new();
+        let mut radio_offsets = vec![Vec::new(); config.radios.len()];
         for (offset, train) in (0..).zip(region.trains.clone()) {
-            let area = setup.find_cut_off_area(train);
-            train_offsets.entry(area).or_default().push(offset);
+            match setup.radio_classes[train as usize] {
+                Some(class_index) => radio_offsets[class_index].push(offset),
+                None => train_offsets
+                    .entry(setup.find_cut_off_area(train))
+                    .or_default()
+                    .push(offset),
+            }
         }
         let partial_count = take_region_part(partial_set_count.div_ceil(2));
         let (mut assignments, mut train_group_areas) = (Vec::new(), Vec::new());
@@ -123,20 +134,46 @@ impl Fleet {
                 partial_count,
             ));
         }
-        let train_schedule = create_schedule(&mut assignments, REQUEST_PERIOD_US);
-        let mut trains = Vec::with_capacity(assignments.len());
-        let mut train_handles = vec![TrainHandle(0); assignments.len()];
+        let mut train_schedule = Schedules::default();
+        train_schedule.add_schedule(create_schedule(&mut assignments, REQUEST_PERIOD_US));
+        let mut trains = Vec::with_capacity(region.trains.len());
+        let mut train_handles = vec![TrainHandle(0); region.trains.len()];
         for Assignment { offset, group, .. } in assignments {
             let index = region.trains.start + offset;
             train_handles[offset as usize] = client.add_train(&setup, group, index)?;
-            let pending = PendingWaits::default();
-            trains.push(SimulatedTrain {
-                index,
-                pending,
-                last_held_block: None,
-                opened_area_count: 0,
-                is_ready: false,
-            });
+            trains.push(SimulatedTrain::new(index));
+        }
+
+        let link_seed = config.seed ^ (region_index as u64).reverse_bits();
+        let mut links = DeviceLinks::new(link_seed, setup.clusters.len());
+        let mut radios = Radios::new(&setup, &mut links, trains.len());
+        let mut railway = Railway::new(setup.plan.clone(), &region, config.motion_speedup)?;
+        for (class_index, (class, offsets)) in config.radios.iter().zip(radio_offsets).enumerate() {
+            let mut assignments = Vec::from_iter(offsets.into_iter().map(|offset| Assignment {
+                phase: draw_phase(&setup, &mut random),
+                offset,
+                group: radios.add_link(&mut links, class_index),
+            }));
+            train_schedule.add_schedule(create_schedule(
+                &mut assignments,
+                class.request_period_ms * 1000,
+            ));
+            for Assignment {
+                offset,
+                group: link,
+                ..
+            } in assignments
+            {
+                let index = region.trains.start + offset;
+                let group = setup.network.is_some().then(|| {
+                    train_group_areas.push(setup.find_cut_off_area(index));
+                    client.add_train_group(ReplicaMask::ALL)
+                });
+                radios.add_train(class_index, link, group);
+                railway.set_lead_time(index, class.compute_lead_time_s());
+                train_handles[offset as usize] = TrainHandle(trains.len() as u32);
+                trains.push(SimulatedTrain::new(index));
+            }
         }
 
         let offsets = Vec::from_iter(0..region.blocks.len() as u32);
@@ -144,6 +181,8 @@ impl Fleet {
         let partial_count = take_region_part(partial_set_count / 2);
         let add_group = |replicas| client.add_sensor_group(replicas);
         let mut assignments = assign_devices(&setup, add_group, &mut random, sizes, partial_count);
+        let mut sensor_groups = Vec::from_iter(assignments.iter().map(|it| it.group));
+        sensor_groups.dedup();
         let sensor_schedule = create_schedule(
             &mut assignments,
             cluster.parameters.report_interval_ms * 1000,
@@ -163,7 +202,15 @@ impl Fleet {
         }
 
         let controllers = Controllers::new(&setup, &mut client, &region, &mut random)?;
-        let mut railway = Railway::new(setup.plan.clone(), &region, config.motion_speedup)?;
+        if config.trackside_link.is_some() {
+            let groups = sensor_groups
+                .iter()
+                .flat_map(|&it| client.list_sensor_groups(it));
+            radios.add_trackside_links(
+                &mut links,
+                groups.chain(controllers.groups.clone()).collect(),
+            );
+        }
         railway.add_controlled_blocks(controllers.iter_blocks());
 
         let dispatchers =
@@ -208,6 +255,8 @@ impl Fleet {
             stops: StopTracker::new(),
             stop_alls: StopAllTracker::new(trains.len()),
             client,
+            links,
+            radios,
             link_stores,
             region,
             sensors,

@@ -134,6 +134,14 @@ impl Clients {
         }
     }
 
+    /// Lists the groups, in the areas' clients, that carry the sensors of `group`.
+    pub(super) fn list_sensor_groups(&self, group: GroupId) -> Vec<(AreaId, GroupId)> {
+        match self {
+            Self::Cluster(_) => vec![(AreaId(0), group)],
+            Self::Network(areas) => areas.list_sensor_groups(group),
+        }
+    }
+
     pub(super) fn add_train(
         &mut self,
         setup: &Setup,

@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand::rngs::ChaCha8Rng;
 use rustc_hash::FxHashMap;
 use vumara_authority::BlockId;
-use vumara_client::{ControllerHandle, DeviceHandle, Micros, Ticket};
+use vumara_client::{ControllerHandle, DeviceHandle, GroupId, Micros, Ticket};
 use vumara_layout::AreaId;
 use vumara_protocol::{DeviceId, Outcome, ReplicaMask};
 use vumara_railway::Region;
@@ -37,6 +37,7 @@ pub(super) struct Controllers {
     block_indexes: FxHashMap<BlockId, usize>,
     /// By area and the handle there.
     handle_indexes: Vec<Vec<usize>>,
+    pub(super) groups: Vec<(AreaId, GroupId)>,
     pub(super) schedule: Schedule,
     pub(super) waits: WaitRecorder,
     /// The controllers that have had a report answered.
@@ -51,8 +52,8 @@ impl Controllers {
         region: &Region,
         random: &mut ChaCha8Rng,
     ) -> Result<Self, LoadError> {
-        let mut groups = vec![(None, 0); setup.clusters.len()];
-        let mut items = Vec::new();
+        let mut groups = vec![(GroupId(0), 0); setup.clusters.len()];
+        let (mut items, mut all_groups) = (Vec::new(), Vec::new());
         for &block in &region.blocks {
             let Some((area, device)) = setup.find_controller(block) else {
                 continue;
@@ -60,15 +61,15 @@ impl Controllers {
             let client = clients.get_area_client(area);
             let (group, member_count) = &mut groups[area.index()];
             if *member_count % setup.config.sensors_per_connection == 0 {
-                *group = None;
+                *group = client.add_group(ReplicaMask::ALL);
+                all_groups.push((area, *group));
             }
             *member_count += 1;
-            let group = *group.get_or_insert_with(|| client.add_group(ReplicaMask::ALL));
             let keys = setup.keys[area.index()].derive_keys(device, 0);
             let controller = SimulatedController {
                 block,
                 area,
-                handle: client.add_controller(group, keys)?,
+                handle: client.add_controller(*group, keys)?,
                 pending: VecDeque::new(),
                 answered_ticket: Ticket::OPEN,
             };
@@ -89,6 +90,7 @@ impl Controllers {
             block_indexes: items.iter().map(|it| it.block).zip(0..).collect(),
             items,
             handle_indexes,
+            groups: all_groups,
             schedule: Schedule::new(phases, period_us),
             waits: WaitRecorder::new(),
             ready_count: 0,

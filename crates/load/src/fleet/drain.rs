@@ -19,6 +19,7 @@ impl Fleet {
         for recorder in self.get_recorders() {
             recorder.measured_us.end = end_us;
         }
+        self.end_link_measurement();
         self.switch_grants.record_unfinished(end_us);
         for interval in &mut self.stop_alls.intervals_us {
             interval.end = interval.end.min(end_us);
@@ -35,6 +36,7 @@ impl Fleet {
             && !self.has_unlifted_stops()
             && self.reports.pending_count
                 + self.requests.pending_count
+                + self.radios.count_pending_requests()
                 + self.commands.pending_count
                 + self.controllers.waits.pending_count
                 == 0

@@ -10,6 +10,7 @@ mod dispatchers;
 mod drain;
 mod epochs;
 mod permission;
+mod radios;
 mod restarts;
 mod sending;
 mod stops;
@@ -31,15 +32,17 @@ use vumara_protocol::prefetch::prefetch_item;
 use vumara_railway::{Railway, Region};
 
 use crate::config::convert_to_us;
+use crate::links::DeviceLinks;
 use crate::permission_monitor::PermissionFindings;
 use crate::reactions::{HandoverTracker, StopAllTracker, StopTracker, SwitchGrantTracker};
-use crate::schedule::Schedule;
+use crate::schedule::{Schedule, Schedules};
 use crate::setup::Setup;
 use crate::wait_recorder::{PendingWaits, WaitRecorder};
 use crate::{LoadError, LoadResult, Progress};
 use clients::Clients;
 use controllers::Controllers;
 use dispatchers::{IncidentDispatchers, SimulatedDispatcher};
+use radios::Radios;
 use stops::{StopSources, StopTimer};
 
 /// The steps of start-up, in order.
@@ -76,10 +79,24 @@ struct SimulatedTrain {
     is_ready: bool,
 }
 
+impl SimulatedTrain {
+    fn new(index: u32) -> Self {
+        Self {
+            index,
+            pending: PendingWaits::default(),
+            last_held_block: None,
+            opened_area_count: 0,
+            is_ready: false,
+        }
+    }
+}
+
 /// Devices are stored in order of phase, by client handle, so that sending walks memory in order.
 pub(crate) struct Fleet {
     setup: Arc<Setup>,
     client: Clients,
+    links: DeviceLinks,
+    radios: Radios,
     /// By area.
     link_stores: Vec<LinkStore>,
     region: Region,
@@ -110,7 +127,8 @@ pub(crate) struct Fleet {
     ready_train_count: usize,
 
     sensor_schedule: Schedule,
-    train_schedule: Schedule,
+    /// For the trains without a radio, and then for each class of radios.
+    train_schedule: Schedules,
     /// The coming changes of the load factor, by ascending time.
     load_steps: VecDeque<(Micros, f64)>,
     simulated_until_us: Micros,
@@ -182,6 +200,7 @@ impl Fleet {
             &mut self.switch_grants.waits,
         ]
         .into_iter()
+        .chain(self.radios.get_recorders())
         .chain(area_recorders.into_iter().flatten())
     }
 
@@ -191,6 +210,7 @@ impl Fleet {
             recorder.measured_us.start = start_us;
         }
         self.schedule_stops(start_us);
+        self.begin_link_measurement(start_us);
         self.initial_statuses = self.client.list_replica_statuses();
         let steps = self.setup.config.load_steps.iter();
         self.load_steps = steps
@@ -227,6 +247,9 @@ impl Fleet {
             device_count: (self.sensors.len() + self.trains.len() + self.controllers.len()) as u64,
             ready_device_count: (self.ready_sensor_count
                 + self.ready_train_count
+                + self
+                    .radios
+                    .count_settled_trains(read_monotonic_us(), &self.setup)
                 + self.controllers.ready_count) as u64,
             request_count: self.requests.answered_count,
             report_count: self.reports.answered_count,
@@ -248,6 +271,7 @@ impl Fleet {
     pub(crate) fn finish(mut self) -> Result<LoadResult, LoadError> {
         self.end_reactions(read_monotonic_us());
         self.record_unanswered_switch_reports(read_monotonic_us());
+        self.finish_radios(read_monotonic_us());
         let has_unsent_inputs = self.get_next_due_time() < self.stop_at_us;
         let (now, mut result) = (read_monotonic_us(), self.result);
         if has_unsent_inputs {
@@ -265,9 +289,10 @@ impl Fleet {
             self.changed_reports.record_wait(scheduled_us, now, false);
         }
         result.changed_reports = self.changed_reports.into_log();
+        let direct_trains = &self.trains[..self.trains.len() - self.radios.len()];
         result.requests = self
             .requests
-            .finish(now, self.trains.iter().map(|train| &train.pending));
+            .finish(now, direct_trains.iter().map(|train| &train.pending));
         result.commands = self.commands.finish(now, self.pending_commands.iter());
         result.handovers = self.handovers.completed.into_log();
         result.border_handovers = self.handovers.completed_at_borders.into_log();

@@ -38,7 +38,7 @@ impl Fleet {
         handle: TrainHandle,
         occupied_segment: Option<SegmentId>,
     ) {
-        let valid_until_us = now + self.train_schedule.period_us();
+        let valid_until_us = now + self.train_schedule.get_period_us(handle.0);
         let train = self.trains[handle.0 as usize].index;
         let occupied: SmallVec<[SegmentId; 8]> = self.railway.occupied_segments(train).collect();
         let Some(reply) = self.client.get_train_reply(handle) else {
@@ -77,6 +77,10 @@ impl Fleet {
             Some(segment) if segments.get(end_index) == Some(&segment) => Impediment::Stop,
             _ => self.find_impediment(train, &reply, end_index),
         };
+        let obstacle = reply.outcome.get_obstruction().map(|it| it.1);
+        let is_obstructed = matches!(impediment, Impediment::Stop)
+            || obstacle.is_some_and(|it| it != Obstacle::Unknown);
+        self.railway.set_obstructed(train, is_obstructed);
         (self.handovers).handle_permission(now, train, &held_blocks, permitted_blocks, impediment);
         if self.controllers.len() > 0 {
             let switch_blocks: SmallVec<[_; 8]> =

@@ -39,6 +39,9 @@ impl Fleet {
                 self.advance_simulation(now)?;
                 next_due_us = next_due_us.min(self.simulated_until_us + SIMULATION_STEP_US);
             }
+            if self.stage == Stage::Running && self.ready_sensor_count == self.sensors.len() {
+                self.start_radio_trains(now)?;
+            }
             next_due_us = next_due_us.min(self.send_due_commands(now)?);
             self.advance_incidents(now)?;
             self.restart_due_train(now)?;
@@ -56,6 +59,7 @@ impl Fleet {
             .min(next_step.map_or(Micros::MAX, |step| step.0));
         let due = std::iter::from_fn(|| self.train_schedule.pop_due(limit_us));
         let due = due.map(|(index, scheduled_us)| (TrainHandle(index), scheduled_us));
+        let due = due.filter(|it| self.radios.is_started(it.0));
         let due: SmallVec<[_; PREFETCH_COUNT]> = due.take(MAX_REQUEST_PORTION_LENGTH).collect();
         self.send_requests(now, &due)?;
         for _ in 0..MAX_REPORT_PORTION_LENGTH / PREFETCH_COUNT {
@@ -98,8 +102,8 @@ impl Fleet {
     }
 
     fn advance_start_up(&mut self, now: Micros) -> Result<(), LoadError> {
-        let (train_count, device_count) =
-            (self.trains.len(), self.trains.len() + self.sensors.len());
+        let train_count = self.trains.len() - self.radios.len();
+        let device_count = train_count + self.sensors.len();
         match self.stage {
             Stage::Opening if self.opened_count < device_count => {
                 let end_index = device_count.min(self.opened_count + OPEN_WINDOW);
@@ -147,7 +151,7 @@ impl Fleet {
                 .collect()
         };
         let mut paths: FxHashMap<u32, _> = (0..)
-            .zip(&self.trains)
+            .zip(&self.trains[..self.trains.len() - self.radios.len()])
             .map(|(handle, train)| (train.index, get_held_path(handle)))
             .collect();
         self.railway
@@ -260,7 +264,7 @@ impl Fleet {
     ) -> Result<(), LoadError> {
         let train = &self.trains[handle.0 as usize];
         let request = match self.stage {
-            Stage::Registering if !train.is_ready => Request::Register {
+            Stage::Registering | Stage::Running if !train.is_ready => Request::Register {
                 path: self.railway.occupied_segments(train.index).collect(),
             },
             Stage::Running => {
@@ -278,11 +282,17 @@ impl Fleet {
         let blocks: SmallVec<[BlockId; 64]> =
             path.iter().map_while(|&it| self.find_block(it)).collect();
         (self.handovers).handle_request(scheduled_us, train.index, &blocks, marks);
-        if (self.client).may_lapse(handle, now + self.train_schedule.period_us()) {
+        if (self.client).may_lapse(handle, now + self.train_schedule.get_period_us(handle.0)) {
             self.apply_permission(now, handle);
         }
         let pending = &mut self.trains[handle.0 as usize].pending;
-        self.requests.begin_wait(pending, scheduled_us);
+        match self.radios.find_class(handle) {
+            Some(class_index) => self
+                .radios
+                .get_waits(class_index)
+                .begin_wait(pending, scheduled_us),
+            None => self.requests.begin_wait(pending, scheduled_us),
+        }
         self.client
             .send_request(now, scheduled_us, handle, &request)?;
         self.record_lag(now, scheduled_us);

@@ -6,8 +6,8 @@ use vumara_protocol::ReplicaId;
 use super::*;
 
 /// A client that sends an input whenever it is called, as a real one may on a timer.
-#[derive(Default)]
 struct Sender {
+    links: DeviceLinks,
     sent_count: usize,
     recorded_count: usize,
 }
@@ -55,6 +55,18 @@ impl Application for Sender {
         self
     }
 
+    fn links(&self) -> &DeviceLinks {
+        &self.links
+    }
+
+    fn links_mut(&mut self) -> &mut DeviceLinks {
+        &mut self.links
+    }
+
+    fn find_link(&self, _: ConnectionId) -> Option<LinkId> {
+        None
+    }
+
     fn get_area(&self, _: ConnectionId) -> AreaId {
         AreaId(0)
     }
@@ -75,7 +87,14 @@ impl Application for Sender {
 /// A later `sent_us` would make the checker report an input that was executed before it was sent.
 #[test]
 fn input_is_recorded_before_the_transport_can_write_it() {
-    let mut network = EmulatedNetwork::new(Sender::default(), 0.0);
+    let mut network = EmulatedNetwork::new(
+        Sender {
+            links: DeviceLinks::new(0, 1),
+            sent_count: 0,
+            recorded_count: 0,
+        },
+        0.0,
+    );
     let connection = ConnectionId {
         group: GroupId(0),
         attempt: Default::default(),

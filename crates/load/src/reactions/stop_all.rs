@@ -32,6 +32,10 @@ impl StopAllTracker {
         *loss_us = (!is_permitted).then(|| loss_us.unwrap_or(now));
     }
 
+    pub(crate) fn is_permitted(&self, train: u32) -> bool {
+        self.losses_us[train as usize].is_none()
+    }
+
     pub(crate) fn count_permitted_trains(&self) -> u64 {
         self.losses_us.iter().filter(|it| it.is_none()).count() as u64
     }

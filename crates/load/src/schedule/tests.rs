@@ -35,3 +35,28 @@ fn empty_schedule_is_never_due() {
     schedule.start(100, 1.0);
     assert_eq!(schedule.pop_due(Micros::MAX), None);
 }
+
+#[test]
+fn schedules_with_different_periods_number_their_devices_in_turn() {
+    let mut schedules = Schedules::default();
+    for (phases, period_us) in [(vec![0], 2000), (vec![], 1), (vec![1 << 30, 1 << 31], 1200)] {
+        schedules.add_schedule(Schedule::new(phases, period_us));
+    }
+    schedules.start(6000, 1.0);
+    let due = Vec::from_iter(std::iter::from_fn(|| schedules.pop_due(8001)));
+    assert_eq!(
+        due,
+        [
+            (0, 6000),
+            (1, 6300),
+            (2, 6600),
+            (1, 7500),
+            (2, 7800),
+            (0, 8000)
+        ]
+    );
+    assert_eq!(
+        [0, 1, 2].map(|it| schedules.get_period_us(it)),
+        [2000, 1200, 1200]
+    );
+}

@@ -16,7 +16,7 @@ use crate::route::{Circuit, Step};
 use crate::statistics::count_deadlocked;
 use crate::switches::Switches;
 use crate::train::{Condition, Train};
-use crate::{Plan, RailwayError, Region, Statistics};
+use crate::{Motion, Plan, RailwayError, Region, Statistics};
 
 pub use failures::Rescue;
 
@@ -123,12 +123,12 @@ impl Railway {
         }
     }
 
-    /// Restarts [`Statistics::distance_m`] and the counts of junctions, borders and switch movements at 0.
+    /// Restarts [`Statistics::distance_m`] and the counts of brakings, junctions, borders and switch movements at 0.
     pub fn reset_odometers(&mut self) {
         self.occupancy.area_distances_m.fill(0);
         self.switches.move_count = 0;
         for train in &mut self.trains {
-            train.distance_m = 0.0;
+            (train.distance_m, train.braking_count) = (0.0, 0);
             (train.junction_entry_count, train.border_crossing_count) = (0, 0);
         }
     }
@@ -220,6 +220,27 @@ impl Railway {
         let offset = self.get_offset(train);
         self.trains[offset].speed_limit_m_s =
             limit_km_h.map_or(f64::INFINITY, |limit| f64::from(limit) / 3.6);
+    }
+
+    /// Sets whether the newest reply to `train` gives it a reason to brake. See [`Statistics::braking_count`].
+    pub fn set_obstructed(&mut self, train: u32, is_obstructed: bool) {
+        let offset = self.get_offset(train);
+        self.trains[offset].is_obstructed = is_obstructed;
+    }
+
+    /// Lets `train` ask for track `lead_time_s` of real time before it would have to brake, instead of 3 s.
+    pub fn set_lead_time(&mut self, train: u32, lead_time_s: f64) {
+        let offset = self.get_offset(train);
+        self.trains[offset].lead_time_s = lead_time_s;
+    }
+
+    /// Returns how `train` has moved since [`Self::reset_odometers`].
+    pub fn get_motion(&self, train: u32) -> Motion {
+        let train = &self.trains[self.get_offset(train)];
+        Motion {
+            distance_m: train.distance_m as u64,
+            braking_count: train.braking_count,
+        }
     }
 
     /// Sets whether `train` runs on sight: at up to 20 km/h, and stopping short of a failed train.
@@ -318,6 +339,7 @@ impl Railway {
                 .map(|train| train.entered_block_count)
                 .sum(),
             distance_m: self.trains.iter().map(|it| it.distance_m as u64).sum(),
+            braking_count: self.trains.iter().map(|it| it.braking_count).sum(),
             junction_entry_count: self.trains.iter().map(|it| it.junction_entry_count).sum(),
             border_crossing_count: self.trains.iter().map(|it| it.border_crossing_count).sum(),
             collision_count: self.occupancy.collision_count,

@@ -5,13 +5,15 @@ mod area;
 mod line;
 mod oracle;
 mod process;
+mod radio;
 mod record;
 mod schedule;
 mod switches;
 mod train;
 mod upgrade;
 
-use crate::device_network::Segment;
+use crate::device_links::DeviceLinks;
+use crate::device_network::{Segment, Socket};
 use crate::operator::ChangeStep;
 use crate::railway::{REPORT_INTERVAL_MS, TRAIN_COUNT};
 use crate::schedule::Conditions;
@@ -20,10 +22,11 @@ use crate::{Check, Effect, MILLISECOND, Micros, Random, Report, SwitchConfig};
 use area::Area;
 use line::{AREA_BLOCK_COUNT, SWITCH_BLOCKS, create_network, get_area};
 use oracle::TrainStop;
-use process::{DeviceProcess, StoredFiles, derive_keys};
+use process::{DeviceProcess, Route, StoredFiles, Transmission, derive_keys};
+pub use radio::Radio;
 use rand::RngExt;
-pub use schedule::AREA_UPGRADE_SEED_OFFSET;
 pub(crate) use schedule::run_schedule;
+pub use schedule::{AREA_UPGRADE_SEED_OFFSET, run_radio_seed};
 use train::Train;
 use vumara_authority::{Command, CommandRefusal, CommandReply, Encoding, SensorState};
 use vumara_client::{DeviceHandle, DispatcherHandle, Endpoint, Event, SensorHandle, Ticket};
@@ -68,6 +71,7 @@ struct Railway {
     consoles: Vec<Console>,
     switches: Switches,
     controllers: Vec<Controller>,
+    radios: Option<(Radio, DeviceLinks<Route>)>,
     stop: Option<TrainStop>,
     report: Report,
 }
@@ -155,6 +159,7 @@ impl Railway {
             processes,
             sensors,
             consoles,
+            radios: None,
             stop: None,
             report: Report::new(seed),
         };
@@ -166,6 +171,9 @@ impl Railway {
     fn restart_train(&mut self, index: usize) {
         tracing::info!(time_us = self.now, train = index, "restart");
         self.finish_streams(index);
+        if let Some((_, links)) = &mut self.radios {
+            links.end_process(self.now, index);
+        }
         let old = &mut self.processes[index];
         let (files, outdated_areas) = (std::mem::take(&mut old.files), old.outdated_areas.clone());
         self.report.count_effects(Effect::DeviceRestart, 1);
@@ -200,12 +208,15 @@ impl Railway {
     fn run_step(&mut self) {
         self.now += STEP_US;
         let mut is_due = [false; CONSOLE_INDEX + 1];
-        for (socket, segment) in self.run_clusters() {
-            let mut processes = self.processes.iter_mut().enumerate();
-            if let Some((index, process)) =
-                processes.find(|it| it.1.incarnation == socket.incarnation)
-            {
-                process.handle_segment(self.now, &self.areas, socket.connection, segment);
+        let sent = self.run_clusters();
+        for (Route { socket, .. }, segment) in self.run_radios(sent) {
+            if let Some(index) = self.find_process(socket) {
+                self.processes[index].handle_segment(
+                    self.now,
+                    &self.areas,
+                    socket.connection,
+                    segment,
+                );
                 is_due[index] = true;
             }
         }
@@ -219,15 +230,22 @@ impl Railway {
                 client.handle_timeout(self.now);
             }
             self.handle_events(index);
-            self.processes[index].perform_actions(self.now, &mut self.areas);
+            for transmission in self.processes[index].perform_actions(self.now, &mut self.areas) {
+                self.send_to_replica(index, transmission);
+            }
         }
         self.check_waits();
         self.check_permissions();
         self.check_switches();
     }
 
-    /// Returns the segments that arrive at devices during the step.
-    fn run_clusters(&mut self) -> Vec<(crate::device_network::Socket, Segment)> {
+    /// Returns the index of the process that has `socket`, unless it has ended.
+    fn find_process(&self, socket: Socket) -> Option<usize> {
+        (self.processes.iter()).position(|it| it.incarnation == socket.incarnation)
+    }
+
+    /// Returns the segments that arrive at devices or their radios during the step.
+    fn run_clusters(&mut self) -> Vec<Transmission> {
         let mut segments = Vec::new();
         for (area_index, area) in self.areas.iter_mut().enumerate() {
             for (number, epoch) in area.epochs.iter_mut().enumerate() {
@@ -241,7 +259,15 @@ impl Railway {
                         {
                             lie.rewrite_frames(&std::mem::take(bytes), bytes);
                         }
-                        segments.push((socket, segment));
+                        let (area, epoch) = (AreaId(area_index as u32), number);
+                        segments.push((
+                            Route {
+                                area,
+                                epoch,
+                                socket,
+                            },
+                            segment,
+                        ));
                     }
                 }
             }
@@ -275,6 +301,9 @@ impl Railway {
             &mut self.switches,
             &mut self.random,
         );
+        if let Some((radio, _)) = self.radios {
+            train.due_at = self.now + radio.request_period_us;
+        }
     }
 
     fn run_sensors(&mut self) {

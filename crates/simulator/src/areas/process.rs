@@ -23,6 +23,16 @@ pub(super) struct StoredFiles {
     pub(super) omits_sessions: bool,
 }
 
+/// One connection, and the cluster that has accepted it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Route {
+    pub(super) area: AreaId,
+    pub(super) epoch: usize,
+    pub(super) socket: Socket,
+}
+
+pub(super) type Transmission = (Route, Segment);
+
 pub(super) struct DeviceProcess {
     pub(super) client: NetworkClient,
     /// Unique among all processes of a run.
@@ -119,7 +129,9 @@ impl DeviceProcess {
         }
     }
 
-    pub(super) fn perform_actions(&mut self, now: Micros, areas: &mut [Area]) {
+    /// Returns what the process sends.
+    pub(super) fn perform_actions(&mut self, now: Micros, areas: &mut [Area]) -> Vec<Transmission> {
+        let mut transmissions = Vec::new();
         while let Some(action) = self.client.poll_action() {
             let (Action::Connect(connection)
             | Action::Flush(connection)
@@ -147,8 +159,16 @@ impl DeviceProcess {
                 connection,
             };
             if epoch == reachable {
-                world.send_to_replica(socket, segment);
+                transmissions.push((
+                    Route {
+                        area,
+                        epoch,
+                        socket,
+                    },
+                    segment,
+                ));
             }
         }
+        transmissions
     }
 }

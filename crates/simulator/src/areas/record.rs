@@ -88,6 +88,7 @@ impl Railway {
         device: DeviceHandle,
         scheduled_at: Micros,
     ) {
+        let scheduled_at = scheduled_at + self.measure_radio_allowance(index, scheduled_at);
         let process = &mut self.processes[index];
         let epoch = process.find_reachable_epoch(area, &self.areas);
         let record = &mut process.records[area.index()];

@@ -4,7 +4,8 @@ use super::area::RECOVERY_STOP_ID;
 use super::line::get_area;
 use super::oracle::TrainStop;
 use super::train::Intention;
-use super::{CONSOLE_INDEX, FIRST_GATEWAY_INDEX, Railway};
+use super::{CONSOLE_INDEX, FIRST_GATEWAY_INDEX, Radio, Railway};
+use crate::device_links::DeviceLinks;
 use crate::{
     Check, Effect, FIRST_CHANGE_SEED, Fault, MILLISECOND, Micros, Random, Report, SECOND, Stop,
     SwitchConfig,
@@ -57,6 +58,20 @@ pub(crate) fn run_schedule(seed: u64, variant: u64, switches: Option<SwitchConfi
     }
     railway.run_faults(2 * SECOND);
     railway.run_final_checks();
+    railway.finish()
+}
+
+/// Runs a network whose trains are behind `radio`: for 20 s without new faults, and then for about 20 s with them.
+pub fn run_radio_seed(seed: u64, radio: Radio) -> Report {
+    let mut random = Random::seed_from_u64(seed);
+    let area_count = random.random_range(2..=3);
+    let mut railway = Railway::start(seed, area_count, None, None, random);
+    railway.radios = Some((
+        radio,
+        DeviceLinks::new(seed, radio.link, railway.trains.len()),
+    ));
+    railway.run_for(20 * SECOND);
+    railway.run_faults(20 * SECOND);
     railway.finish()
 }
 

@@ -208,6 +208,9 @@ impl Fleet {
     /// The devices forget everything but their keys, and abandon their unanswered inputs.
     pub(crate) fn restart_client(&mut self, client_index: usize, world: &mut World) {
         let incarnation = self.clients[client_index].incarnation + 1;
+        if let Some(links) = &mut world.device_network.links {
+            links.end_process(world.now, client_index);
+        }
         self.clients[client_index] = ClientProcess::start(client_index, incarnation, world);
         world.count_effect(Effect::DeviceRestart);
     }

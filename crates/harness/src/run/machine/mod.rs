@@ -140,14 +140,17 @@ pub fn run_machine(arguments: MachineArguments) -> Result<ExitCode> {
 
 /// Refuses what only the single-machine harness can emulate, rather than ignoring it.
 fn check_scenario(scenario: &Scenario) -> Result<()> {
-    use FaultKind::{DuplicateIdentity, FaultyDevices, Partition, RollbackDisk};
+    use FaultKind::{DuplicateIdentity, FaultyDevices, FloodRadios, Partition, RollbackDisk};
     for (index, fault) in scenario.faults.iter().enumerate() {
         // The load generator emulates a partition that separates no two replicas.
         let separates_replicas = fault.kind == Partition
             && (fault.replicas.len() < REPLICA_COUNT || fault.random_replica_count.is_some());
         ensure!(
             !separates_replicas
-                && !matches!(fault.kind, DuplicateIdentity | FaultyDevices | RollbackDisk)
+                && !matches!(
+                    fault.kind,
+                    DuplicateIdentity | FaultyDevices | FloodRadios | RollbackDisk
+                )
                 && !fault.kind.needs_operator(),
             "faults[{index}] (kind={}) is not available on separate machines",
             fault.kind
