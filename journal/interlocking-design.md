@@ -18,6 +18,7 @@ Every rule is written in four implementations, a model, the monitor and the chec
 | Proof of a flank switch | Per block, as for own switches; per switch | Per switch. Otherwise setting one end of a slip would stop a train that relies on the other. |
 | A lock's obstacle | A new variant; `Held` with a cause | `Held`. Trains of 0.5.0 can read it, and the queue already follows it. |
 | Room at a loop | Reserve a named track; store admissions; count the paths that end in a zone | Count. A path of 3 blocks names no track, and the count needs no state. Direction locks alone deadlocked 9 of 10 emulated runs, and none with a count. |
+| A full zone | It unmarks its segments; it is an obstacle | An obstacle. The queue, `Claim` and trains with any marks then need no further rule. The price is that no train passes through a full zone. |
 | A lock in the queue | Passing while its holder moves, by a timer; by the routes' ranks | Ranks. With a timer, a train behind a parked one would delay the main line. |
 | Starting and coupling | New state; a passage | A passage that waives nothing |
 
@@ -27,4 +28,6 @@ Left out: closures that lock diverting switches, platforms with several holders,
 
 - An overlap of 50 m lengthens the headway on 1 km blocks by about 2%, and the capacity without one was 53 trains an hour.
 - A barrier stays closed until its block is cleared, so it needs a short block.
-- A capacity above 1 is safe from deadlock only if trains take any free track.
+- A capacity above 1 is safe from deadlock only if trains take any free track of their direction.
+
+The specification ends with what is still open, and a [review](review-of-specifications.md) has the errors of its first draft.

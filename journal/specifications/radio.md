@@ -1,7 +1,7 @@
 # Specification: radio links, incarnations and journeys
 
-**Status: no client or replica uses this yet.** [`crates/radio`](../../crates/radio/src/lib.rs) has the handshake, Data, addresses, the messages Request, Start and Answer, and the choice of incarnations. This page states the differences from the [device protocol](../../docs/protocol.md), whose notation it uses, and moves there as it is built.
-[rules.md](rules.md) has the voted rules that go with it, and [radio-design](../radio-design.md) the reasons and rejected options.
+**Status: no client or replica uses this yet.** [`crates/radio`](../../crates/radio/src/lib.rs) has the handshake, Data, addresses, the messages Request, Start and Answer, and the choice of incarnations. It leaves the padding of an Initial and all limits to its caller. This page states the differences from the [device protocol](../../docs/protocol.md), whose notation it uses, and moves there as it is built.
+[rules.md](rules.md) has the voted rules that go with it, and [radio-design](../radio-design.md) the reasons and rejected options. A [review](../review-of-specifications.md) has the counterexamples behind some details.
 
 | Device | Link |
 |---|---|
@@ -23,7 +23,7 @@ An **incarnation** is a train's or dispatcher's session number, which its proces
 | `session` | The incarnation, from 1 to 2^32 - 2 |
 | `sequence` | Ascends from 1, together with the process's other inputs to this area |
 | `reference_height` | The **process tag**: 64 random bits, not 0, drawn once per process. The rules get no height. |
-| `value` | As for the request or command. Add 8 if this area has already executed a `Start` of this incarnation. |
+| `value` | As for a request or command. Add 8 if this area has certified an executed `Start` of this incarnation to the process. |
 | Payload | `layout_digest: [8]`, `journey: u64` (0 for a dispatcher), and optionally a request's or command's payload |
 
 Execution stores the tag with the session, and whether the session is **confirmed**: since the takeover, it has had an ordinary input or a `Start` with that 8, which no replay can send. An open stores the tag 0, and is confirmed. The first row that applies decides a `Start`:
@@ -39,17 +39,17 @@ Execution stores the tag with the session, and whether the session is **confirme
 | Otherwise | 5 `Fenced` | None |
 
 An executed `Start` makes its generation, session and tag current, so a later generation rotates the keys. Only `RevokeKeys` resets the session to 0.
-That replaces the nonces that continue a session, which are deleted: a rotation by an open is a takeover.
+Opens keep their rules, also the nonce that continues a session, which trains of 0.5.0 send.
 
 | `outcome` | `decision` |
 |---|---|
 | `Executed`, for a train | `journey: u64`, the stored [`areas`](#other-areas), and the `TrainReply`, which is `Described` without a request |
 | `Executed`, for a dispatcher | The `CommandReply`, or nothing without a command |
-| `Fenced` | The current `tag: u64`, `is_confirmed: bool`, and `idle_s: u16`: the logical time since the device's last executed input here, rounded down. The answer's `session` is the current one. |
+| `Fenced` | The current `tag: u64`, `is_confirmed: bool`, and `idle_s: u16`: the seconds of logical time since the device's last executed input here, rounded down and saturating. The answer's `session` is the current one. |
 
 Admission runs in step 1 of a batch, and the request or command in its usual step. A command that may need a second dispatcher is never sent in a `Start`, since it needs a height.
 
-**A process sends an ordinary input to an area only after that area has certified a `Start` of its current incarnation and journey.** Of two processes with one number, only one gets that certificate, so they never share a session.
+**A process sends an ordinary input to an area only after that area has certified an executed `Start` of its current incarnation, generation and journey, in this epoch.** Of two processes with one number, only one gets that certificate, so they never share a session.
 It sends a `Start` instead whenever it has no valid reference height. That replaces its opens, probes and session hints, and reveals a takeover, a lost session or a recovery.
 
 A `Start` proves no report fresh, so it extends and renews nothing on clear track. The client repeats its request as soon as the answer has given it a height, or without a request sends a confirming `Start`.
@@ -66,7 +66,7 @@ The first row that applies decides what a process does on a certified `Fenced` f
 |---|---|
 | No area has executed an input of it, or its number and tag are above the area's | Raise at once. |
 | It is displaced, and the session is confirmed | It is fenced for good: the permission ends in all areas, and nothing more is sent. |
-| `idle_s` is at least `permission_lifetime_ms` | Raise once another area in which the train holds a block has executed a later input, or at once if there is none. |
+| `1,000 × idle_s` is at least `permission_lifetime_ms` | Raise once another area in which the train holds a block has executed a later input, or at once if there is none. |
 | Otherwise | Treat the area as silent, and ask again with the next request. |
 
 So a successor fences its predecessor wherever both go, and a number that a wrong clock has left in a distant area costs two orderings. One process always survives.
@@ -82,7 +82,7 @@ A **journey** is 64 random bits, not 0, drawn when the application registers the
 - Only a `Start` names one. Later requests belong to the area's stored journey.
 - A registration and a deregistration are always sent as a `Start`. A repeated registration keeps its journey, as does one that follows another without a deregistration in the same process.
 - A process that starts with a `Move` sends 0, which takes no block. It adopts the journey that the area of its first segment answers, or draws one if that is 0, and sends another `Start` to each area that has a different one.
-- A deregistration goes only to the areas in use. Passages of that journey elsewhere admit no later one.
+- A deregistration goes only to the areas in use. Passages of that journey elsewhere admit no later one. An area that answers with held blocks of another journey gets a deregistration of that one.
 
 ### Other areas
 
@@ -94,19 +94,20 @@ payload = Request, or 80 + areas: list of (area_id: u32 + is_stopped: bool) + ac
 
 | Field | Meaning | Stored |
 |---|---|---|
-| `areas` | At most 16 other areas in use, by ascending `area_id`, which is the first 4 bytes of the `cluster_id`. `is_stopped` says that a stop of that area applies. | It replaces the list. A request without a context empties it. A `Start` that takes over, or has journey 0, leaves it. |
-| `acknowledged_height` | If a stop applies in this area: the height of the newest adopted reply, once each other area in which the train holds a block has certified `is_stopped`. Otherwise 0. | As sent |
+| `areas` | At most 16 other areas in use, by ascending `area_id`, which is the first 4 bytes of the `cluster_id`. `is_stopped` says that a stop of that area applies. | It replaces the list. A request without a context empties it. A `Start` without the 8 in its `value` leaves it, since its process has not read it. |
+| `acknowledged_height` | If a stop applies in this area: the height of the newest adopted reply of this epoch, once each other area in which the train holds a block has certified `is_stopped`. Otherwise 0. | As sent, and 0 without a context |
 
-1. Before a request that can take a block in an area, another area in which the train holds a block must have certified a list with it. A registration needs none.
+1. Before a request that can take the train's first block in an area, another area in which the train holds a block must have certified a list with it. A registration needs none.
 2. Before it releases its last block in an area, the same must hold for every other area in use, unless it deregisters.
 3. A new process takes each listed area into use, transitively, and releases there what its path omits. It has no permission until those with `is_stopped` have answered. It waits for no other.
 
-A 17th area displaces the one that has been silent longest. Dispatchers then remove the train there. `layout check` refuses a network with two equal `area_id`.
+A 17th area displaces the one that has been silent longest, and a stopped one last. Dispatchers then remove the train there. `layout check` refuses a network with two equal `area_id`.
 
 The command `ShowContact { train }`, which execution answers, returns the session, the logical time since its last input, and the context.
-**A stop or removal covers a train** if every area has it, or if one that has it shows an `acknowledged_height` at or above a height at which it had it. Only the current journey's process can have sent that, and its successor will find the stop.
+**A stop or removal covers a train** if every area has it, or if one that has it shows an `acknowledged_height` at or above a height at which it had it, and an input within the last `permission_lifetime_ms`.
+The process that sent that has stopped, and a successor in any area in which it holds a block will find the stop.
 
-This deletes `late_opens.rs`, the stored `.session`, `.deregistration`, `.stop` and `.blocks` files, the client's waits of 1 s and 5 s, and the minutely epoch checks. Stored links and manifests stay.
+This deletes `late_opens.rs`, the stored `.session`, `.deregistration` and `.stop` files, the client's waits of 1 s and 5 s, and the minutely epoch checks. Stored links and manifests stay.
 A recovery that loses a release leaves a train's blocks held. The recovery's procedure already has dispatchers check each train, and they remove such a one.
 
 ## Datagrams
@@ -127,20 +128,23 @@ options  = session: u32 + base_sequence: varint + max_path_length: u8 + needs_ke
 ```
 
 `slot`, from 0 to 127, is the train's name for the connection, and `connection`, below 2^30, the replica's random one. The options and bases never change, so no compression state can diverge.
-An Initial may carry only a `Start` and padding. It lacks forward secrecy, and a replay of it changes nothing.
+An Initial may carry only a `Start` and padding. It has at least 87 bytes, the longest Response. It lacks forward secrecy, and a replay of it changes nothing.
+A resent Initial has the same nonce, so after the Response the train resends its `Start` in Data if that nonce is too old.
 
-A replica checks the length and the tag before any curve operation, so a forged Initial costs only hashing. It answers an Initial that it has seen with the stored Response, and ignores its messages if they were handled.
-A connection is **confirmed** by its first Data. A device has at most 4 per replica. A fifth replaces an unconfirmed one if there is one, the lowest `(generation, session)` first, and then the one that has been idle longest.
+A replica checks the length and the tag before any curve operation, so a forged Initial costs only hashing. It answers an Initial that it has seen **from that address** with the stored Response. From another address it is a new connection, so a Response goes to only one.
+A connection is **confirmed** by its first Data. A device has at most 4 confirmed and 4 unconfirmed ones per generation and replica. A fifth replaces the one of its kind that has been idle longest.
 Connections do not time out, so a return from an outage needs no handshake. The train replaces each after 24 hours, one at a time.
 
-A train whose key does not fit a [new master secret](../../docs/protocol.md#new-master-secrets) gets a KeyOffer. That is the only reply without authentication.
+A train whose key does not fit a [new master secret](../../docs/protocol.md#new-master-secrets) gets a KeyOffer. It has no authentication and may be a replay, so the train tries that key with `needs_key_proof`, and keeps it only with a valid KeyProof.
+It also starts a handshake with `needs_key_proof` when a link replaces the replica's public key, and when an answer comes without the proof that it asked for.
 
 ```
-KeyOffer = c0 + slot: u8 + secret_id: [32] + wrapped_key: [16] + check_value: [16]       only from a replica with a new secret, for an Initial of at least 66 bytes with a wrong tag
+KeyOffer = c0 + slot: u8 + secret_id: [32] + wrapped_key: [16] + check_value: [16]       only from a replica with a new secret, for an Initial with a wrong tag
 Restart  = c1 + connection: u32 + the first 8 bytes of the Data's tag                    for Data with an unknown connection
 ```
 
-On a Restart that echoes one of its last 4 tags, or after two resends without any datagram from that replica while others answer, the train sends a new Initial. It keeps the old keys until the Response, so a forged Restart costs one handshake.
+The train sends a new Initial on a Restart that echoes one of its last 4 tags, after two resends without any datagram from that replica while others answer, and after 10 minutes of unanswered inputs.
+It keeps the old keys until the Response, and obeys one Restart per replica in 8 s, so forged ones cannot exhaust its budget.
 
 ### Data
 
@@ -150,7 +154,7 @@ down  = slot: u8 + counter: u16 + nonce_index: u8 + sealed(messages)
 ```
 
 `sealed` is ChaCha20-Poly1305 under Noise's transport keys, with the 64-bit counter as the nonce. A receiver takes the counter that is closest to its highest plus 1, and drops one that it has seen or that is 64 or more behind.
-A sender that is 2^14 ahead of the last counter that it knows to have arrived starts a new handshake (a train), or sends only replies (a replica).
+A train that is 2^14 ahead of the last counter that it knows to have arrived starts a new handshake.
 
 The associated data is the header. Downwards it is followed by the `nonce` that `nonce_index` names: for an Answer or Receipt that of its input's newest transmission, and otherwise the connection's newest. A nonce's index is the low byte of its datagram's counter. For an Initial, the first 8 bytes of `e` serve as the nonce, with index 255, which Data skips.
 
@@ -161,11 +165,12 @@ The lifetime is 3 s, or on a slower link twice the time of a decision without fa
 
 A replica sends to the source of the authentic datagram with the highest counter. Until that address is **validated**, it sends there at most the bytes that it has received from there, with headers.
 Confirmation validates the address of the Initial, if the Data comes from it. Otherwise the replica sends a Challenge at once, while the input is being ordered, and the Echo validates.
-A train pads an Initial to the size of its Response and expected answer, if that takes less time than a round trip. A KeyOffer or Restart is never longer than its cause.
+A train pads an Initial further, to the size of its Response and expected answer, if that takes less time than a round trip. A KeyOffer or Restart is never longer than its cause.
 
 ### Messages
 
 A message starts with a byte whose low 4 bits are its type, and whose high 4 bits are flags. A malformed one is dropped with the rest of its datagram, and closes nothing.
+A replica takes only the first input and the first Echo of a datagram, since a nonce is named by its datagram, and a challenge is short.
 
 | Type | From | Message | Flags | Body |
 |---|---|---|---|---|
@@ -246,7 +251,6 @@ A replica answers each input that has executed, even if a later one has arrived.
 A new request supersedes an unanswered one, unless it would lack a reference height while that one has a height and half of its lifetime left. The older one is then resent, and renews the permission at the link's return.
 
 A train with an unknown configuration number or epoch fetches the link or statement from one replica at a time, in parts, and takes the next replica after a timeout or an invalid result. It keeps the parts of each source apart.
-A manifest is at most 4 KiB, since it names the chain by the digest of its last link, and no longer lists them all.
 
 ### What replicas must change
 
@@ -256,10 +260,10 @@ A manifest is at most 4 KiB, since it names the chain by the digest of its last 
 
 | Limit per replica | Value | Above it |
 |---|---|---|
-| Handshakes per device; in all | 4 per second; 10,000 per second | Dropped |
+| Handshakes per device and generation; in all | 4 per second; 10,000 per second | Dropped |
 | Datagrams per connection | 64 per 100 ms | Dropped |
 | KeyOffers and Restarts | 20,000 per second | Dropped |
-| Connections of devices that are not in the roster | 1,024 | The oldest is replaced. |
+| Connections of revoked generations, and of devices that are not in the roster | 1,024 | The oldest is replaced. |
 | Parts per connection | 16 per second | Dropped |
 
 ### What the radio network must police
@@ -269,7 +273,7 @@ A faulty replica knows a train's address, and 4 KiB fill GSM-R for 6.8 s. No end
 ## Streams
 
 The TCP device and follower ports use TLS 1.3, without client certificates or resumption. The replica presents a self-signed X.509 certificate for its Ed25519 key, and a client accepts exactly the key that its chain has for that replica.
-Frames are unchanged inside, and still carry their tags and seals, so a tunnel needs no trust for safety.
+Frames, and the Hello's `version`, are unchanged inside. They still carry their tags and seals, so a tunnel needs no trust for safety.
 
 A client that finds another key may have missed a change or a recovery. It completes the handshake, sends nothing but LinkRequests and RecoveryRequests, and uses the connection once a link or manifest has given that key.
 Those requests therefore need no key. Receipts, upgrade reports of the new release and revocations are served only after an authentic frame.
@@ -279,7 +283,7 @@ The frozen frame 40 stays outside TLS, because a replica of 0.5.0 that missed th
 **A trackside link** sends all its unchanged reports in one group per `report_interval_ms`, and any changed report at once. It repeats a group's `Clear` reports with a newer height only if a notification asks for them.
 
 **Upgrading with unmodified devices.** `vumara keys export-certificate` writes a replica's certificate beforehand. Each device of 0.5.0 dials a local HAProxy, with one listener per replica: the TLS server first, and the plain one as its backup.
-So it follows each area's upgrade by itself. Such a device still sends opens, which trains of a gateway may also use. Upgrade the areas, then the consoles, and then the devices.
+So it follows each area's upgrade by itself. Remove the plain servers afterwards, since whoever blocks TLS would get plaintext. A replaced key needs its new certificate there. Such a device still sends opens, which trains of a gateway may also use. Upgrade the areas, then the consoles, and then the devices.
 
 ## One client
 
@@ -289,7 +293,7 @@ So it follows each area's upgrade by itself. Such a device still sends opens, wh
 |---|---|
 | Segments in a path | 64 |
 | Areas with connections; further areas in use | 4; 16 |
-| A link; a statement | 4 KiB each |
+| A link; a statement | 4 KiB; a buffer of the caller's |
 
 | The caller provides | Through |
 |---|---|
@@ -314,3 +318,16 @@ So it follows each area's upgrade by itself. Such a device still sends opens, wh
 | `Refused`: revoked keys or another layout | `replace_keys` |
 
 The Rust client adds sockets and files. The C library is a `staticlib` with a header from `cbindgen`, and Python binds the Rust client through PyO3, with its documented names. `permission_model.py` and the checkers stay independent, as tests.
+
+## Open
+
+| Subject | Gap |
+|---|---|
+| GSM-R | The [model](../radio-design.md) has 99% of the waits within 3.9 s instead of 3.5 s, and with an ordering of 500 ms one of 9.8 s. |
+| Borders | A context adds 7 bytes, so a decision then takes 430 bytes up instead of 400. On FRMCS, two areas need about 1,450 bytes down per period with receipts, against a share of 1,280. |
+| Receipts | Two liars that are asked for them can confirm their own copies while a gap destroys the others. The resend then waits 550 ms, which the model does not cover. |
+| Manifests | One lists each link's digest, so it can take minutes on GSM-R. The last digest alone would not do: a link has no hash of its predecessor, and devices of 0.5.0 read the list. |
+| Replayed Initials | Whoever has recorded some can use up a device's 4 handshakes per second, and replace its unconfirmed connections. Confirmed ones are unaffected. The radio network must drop foreign traffic. |
+| Two live processes | If they hold blocks only in different areas, neither fences the other, and the acknowledgement of one shows a stop as covering. |
+| A dead process with a higher number | Its delayed `Start` can release the live one's blocks. They are withheld, so that is safe, but the train may have to register again. |
+| The model check | It lacks journeys, contexts, keys and recoveries. |
