@@ -37,6 +37,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [rules-of-stored-batches](rules-of-stored-batches.md): how corrected rules begin while stored batches replay unchanged.
 - [frozen-rules](frozen-rules.md): why released rules are one frozen copy, and how their state is converted.
 - [one-replay](one-replay.md): why versions 4 and later share one replay, and how it is compared with the real releases.
+- [observer-revocations](observer-revocations.md): how the replicas' own lists of revoked observers become replicated state.
 - [voted-rules](voted-rules.md): why withheld blocks, changes and recoveries are events of the four implementations.
 - [late-deregistration](late-deregistration.md): why a late deregistration still deletes a later passage.
 - [serials](serials.md): which restriction or removal a delayed command means.

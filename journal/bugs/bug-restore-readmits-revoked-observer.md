@@ -10,3 +10,5 @@
 - **Test:** `a_restored_replica_refuses_an_observer_that_was_revoked_after_the_backup` and `a_machine_with_restored_settings_gets_the_revoked_observers_that_the_others_confirm`.
 - **Limit:** `--offline` asks nobody, and replicas of 0.4.0 send no list. `restore` then still prints the notice. Like a Hello, the list is not authenticated.
 - **Cost:** Two frames for tools. The list is public. A `replica.toml` that gains an observer loses its comments.
+
+Version 6 replaced this fix by [replicated revocations](../observer-revocations.md).

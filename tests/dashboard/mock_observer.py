@@ -26,7 +26,9 @@ def create_layout(prefix, longitude):
         "link_points": [[[4000 * i, 0], [4000 * (i + 1), 0]] for i in range(3)],
         "block_names": [f"{prefix}{index}" for index in range(3)],
         "block_lengths_m": [400] * 3,
+        "link_lengths_dm": [4000] * 3,
         "retired_block_names": [],
+        "switch_names": [],
         "stations": {},
         "borders": [],
     }

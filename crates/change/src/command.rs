@@ -88,8 +88,7 @@ impl ChangeChecks {
 }
 
 impl ClusterCommand {
-    /// Returns this command with `checks` if it is a proposal, and they are not the default. Replicas
-    /// of 0.4.0 know only proposals without.
+    /// Returns this command with `checks` if it is a proposal, and they are not the default.
     pub fn with_checks(self, checks: ChangeChecks) -> Self {
         match self {
             Self::ProposeChange {

@@ -310,8 +310,7 @@ fn only_issued_keys_are_admitted_and_keyless_connections_lock_nobody_out() {
         config.revoked_observers = [0].into()
     })
     .unwrap();
-    cluster.spawn_replica(0);
-    cluster.wait_for_status(0, "it listens", |_| true);
+    cluster.start_replicas(0..5);
     let output = run_vumara(
         &cluster.directory.0,
         [

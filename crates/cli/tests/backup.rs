@@ -99,30 +99,63 @@ fn a_restored_replica_has_no_old_votes_and_learns_later_changes() {
 #[test]
 fn a_restored_replica_refuses_an_observer_that_was_revoked_after_the_backup() {
     let mut cluster = LocalCluster::create();
-    let root = &cluster.directory.0.clone();
-    let revoke_observer = |index: usize, observer: u16| {
-        let edit = |it: &mut ReplicaConfig| _ = it.revoked_observers.insert(observer);
-        ReplicaConfig::edit_file(&cluster.directory, support::create_id(index), edit).unwrap()
+    let (root, replica) = (&cluster.directory.0.clone(), support::create_id(6));
+    let list_observers = |cluster: &LocalCluster, index: usize, observers: &[u16]| {
+        let edit =
+            |it: &mut ReplicaConfig| it.revoked_observers = observers.iter().copied().collect();
+        ReplicaConfig::edit_file(&cluster.directory, support::create_id(index), edit).unwrap();
     };
-    revoke_observer(6, 9);
+    expect_success(
+        root,
+        "keys issue --cluster=. --observer=1 --output=second.key",
+    );
+    let connect_observer = |cluster: &LocalCluster, key_file: &str| {
+        let config = &cluster.config;
+        let keys = ObserverKeys::load(&root.join(key_file), config.cluster_id).unwrap();
+        let address = config.get_replica(replica).addresses.follower;
+        FollowerClient::connect(address, &config.to_cluster(), replica, &keys, TIMEOUT)
+    };
+    let assert_refusal = |cluster: &LocalCluster, expected: &str| {
+        let error = connect_observer(cluster, "observer.key")
+            .err()
+            .expect("observer 0 was admitted");
+        assert!(error.to_string().contains(expected), "{error}");
+    };
     expect_success(root, "backup replica-6 --output saved");
-    fs::remove_dir_all(root.join("replica-6")).unwrap();
-    // Replicas 0 and 1 hide the revocation of observer 0, and claim that of observer 1.
-    (0..6).for_each(|index| _ = revoke_observer(index, u16::from(index < 2)));
-    cluster.start_replicas(0..6);
-    for option in ["", "", " --offline"] {
-        expect_success(root, &format!("restore saved --output replica-6{option}"));
-        let config = ReplicaConfig::load(&root.join("replica-6/replica.toml")).unwrap();
-        assert_eq!(config.revoked_observers, [0, 9].into());
-    }
+    cluster.start_replicas(0..7);
+    let mut connection = connect_observer(&cluster, "observer.key").unwrap();
 
-    cluster.start_replicas([6]);
-    let (config, replica) = (&cluster.config, support::create_id(6));
-    let keys = ObserverKeys::load(&root.join("observer.key"), config.cluster_id).unwrap();
-    let address = config.get_replica(replica).addresses.follower;
-    let result = FollowerClient::connect(address, &config.to_cluster(), replica, &keys, TIMEOUT);
-    let error = result.err().unwrap().to_string();
-    assert!(error.contains("Revoked"), "{error}");
+    // Replicas 0 and 1 hide the revocation of observer 0, and claim that of observer 1.
+    for index in 0..5 {
+        cluster.stop_replica(index, Signal::TERM);
+        list_observers(&cluster, index, &[u16::from(index < 2)]);
+        cluster.start_replicas([index]);
+    }
+    support::wait_until("replica 6 refuses observer 0", || {
+        connect_observer(&cluster, "observer.key")
+            .is_err_and(|it| it.to_string().contains("Revoked"))
+    });
+    assert!(
+        connection
+            .fetch_response(&vumara_consensus::message::Request::Checkpoints)
+            .is_err()
+    );
+
+    // From here on no replica's settings list observer 0.
+    for index in 0..7 {
+        cluster.stop_replica(index, Signal::TERM);
+        list_observers(&cluster, index, &[]);
+    }
+    fs::remove_dir_all(root.join("replica-6")).unwrap();
+    expect_success(root, "restore saved --output replica-6 --offline");
+    cluster.spawn_replica(6);
+    cluster.wait_for_status(6, "it listens", |_| true);
+    assert_refusal(&cluster, "CatchingUp");
+    cluster.start_replicas(0..6);
+    support::wait_until("replica 6 admits observer 1", || {
+        connect_observer(&cluster, "second.key").is_ok()
+    });
+    assert_refusal(&cluster, "Revoked");
 
     cluster.stop_replica(6, Signal::KILL);
     ReplicaConfig::edit_file(&cluster.directory, replica, |it| {

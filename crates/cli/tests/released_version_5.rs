@@ -11,10 +11,11 @@ use std::path::Path;
 
 use support::{LocalCluster, extract_fixture, run_vumara};
 use vumara_authority::TrainStatus;
-use vumara_config::ClusterConfig;
+use vumara_config::{ClusterConfig, ObserverKeys};
 use vumara_execution::{Implementation, STATE_VERSIONS, StateMachine, read_snapshot_version};
 use vumara_protocol::{REPLICA_COUNT, ReplicaId};
 use vumara_server::ReplicaConfig;
+use vumara_service::follower::FollowerClient;
 
 const ARCHIVE: &str = "released-version-5/cluster.tar.xz";
 const RESTRICTION_IDS: [u32; 4] = [236_107, 602_221, 641_231, 833_654];
@@ -78,7 +79,25 @@ fn the_replicas_continue_from_their_data_directories_and_the_observer_from_its_l
     for id in RESTRICTION_IDS {
         assert!(text.contains(&id.to_string()), "id={id}, text={text}");
     }
+    for index in 5..REPLICA_COUNT {
+        let edit = |config: &mut ReplicaConfig| config.revoked_observers.clear();
+        ReplicaConfig::edit_file(&cluster.directory, support::create_id(index), edit).unwrap();
+    }
     cluster.start_replicas(5..REPLICA_COUNT);
+    let (config, replica) = (&cluster.config, support::create_id(6));
+    let keys = ObserverKeys::load(&directory.join("observer-1.key"), config.cluster_id).unwrap();
+    let (address, identity) = (
+        config.get_replica(replica).addresses.follower,
+        config.to_cluster(),
+    );
+    support::wait_until("the revocation of release 0.5.0 is replicated", || {
+        let error =
+            FollowerClient::connect(address, &identity, replica, &keys, support::TIMEOUT).err();
+        error
+            .expect("observer 1 was admitted")
+            .to_string()
+            .contains("Revoked")
+    });
 
     let result: serde_json::Value = serde_json::from_str(&text).unwrap();
     let height = result["results"][0]["height"].as_u64().expect(&text);

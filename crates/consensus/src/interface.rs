@@ -188,6 +188,9 @@ pub enum ExecutionEvent {
     /// This replica's signature of the link that awaits its certificate, or `None` once no link
     /// does. Every set repeats it until then.
     LinkSigned(Option<Arc<LinkSignature>>),
+    /// The observers that this replica's settings revoke and its state does not, ascending. Its sets
+    /// state them until the next such event.
+    RevocationsPending(Vec<u16>),
     /// The state has this upgrade. It precedes the report of the batch or the restore that brought it.
     /// Execution takes a checkpoint after its last tick.
     UpgradeScheduled(ScheduledUpgrade),

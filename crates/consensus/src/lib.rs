@@ -32,6 +32,7 @@ mod ranking;
 mod relay;
 mod repair_window;
 mod replay;
+mod revocations;
 mod saturation;
 mod set_sizes;
 mod settings;

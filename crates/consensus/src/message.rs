@@ -209,12 +209,17 @@ pub struct OwnerStatement {
     /// The owner's [`crate::Settings::checkpoint_interval_ms`]. It is 0 in version 4.
     #[borsh(skip)]
     pub checkpoint_interval_ms: u16,
+    /// Observers that the owner's settings revoke, and its state does not yet. From version 6 on.
+    #[borsh(skip)]
+    pub revoked_observers: Vec<u16>,
 }
 
 /// From version 5 on, a set's flags hold [`OwnerStatement::is_stalled`] in this bit.
 const STALL_FLAG: u8 = 1 << 7;
 /// The same for [`OwnerStatement::requests_batch`].
 const BATCH_REQUEST_FLAG: u8 = 1 << 6;
+/// Set if [`OwnerStatement::revoked_observers`] follows the other fields of the statement.
+const REVOCATIONS_FLAG: u8 = 1 << 5;
 
 impl BorshSerialize for InputSet {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -224,6 +229,11 @@ impl BorshSerialize for InputSet {
             flags |= STALL_FLAG * u8::from(statement.is_stalled);
             flags |= BATCH_REQUEST_FLAG * u8::from(statement.requests_batch);
         }
+        let revoked_observers = match &self.version {
+            SetVersion::V6(statement) => &statement.revoked_observers[..],
+            _ => &[],
+        };
+        flags |= REVOCATIONS_FLAG * u8::from(!revoked_observers.is_empty());
         (
             self.tick,
             self.owner,
@@ -242,6 +252,9 @@ impl BorshSerialize for InputSet {
             )
                 .serialize(writer)?,
         }
+        if !revoked_observers.is_empty() {
+            revoked_observers.serialize(writer)?;
+        }
         (&self.restart_nonces, &self.predecessor, &self.inputs).serialize(writer)
     }
 }
@@ -251,12 +264,13 @@ impl BorshDeserialize for InputSet {
         let (tick, owner, wall_clock_ms, aged_height) =
             BorshDeserialize::deserialize_reader(reader)?;
         let flags = u8::deserialize_reader(reader)?;
-        let version_index = (flags & !(STALL_FLAG | BATCH_REQUEST_FLAG)) >> 1;
+        let version_index = (flags & !(STALL_FLAG | BATCH_REQUEST_FLAG | REVOCATIONS_FLAG)) >> 1;
+        let has_revocations = flags & REVOCATIONS_FLAG != 0;
         let version = match flags >> 1 {
             0 => SetVersion::V2,
             1 => SetVersion::V3,
             2 => SetVersion::V4(OwnerStatement::deserialize_reader(reader)?),
-            _ if matches!(version_index, 3 | 4) => {
+            _ if matches!((version_index, has_revocations), (3, false) | (4, _)) => {
                 let (elapsed_clock_ms, checkpoint_interval_ms, link_signature) =
                     BorshDeserialize::deserialize_reader(reader)?;
                 let statement = OwnerStatement {
@@ -265,6 +279,10 @@ impl BorshDeserialize for InputSet {
                     requests_batch: flags & BATCH_REQUEST_FLAG != 0,
                     link_signature,
                     checkpoint_interval_ms,
+                    revoked_observers: match has_revocations {
+                        true => Vec::deserialize_reader(reader)?,
+                        false => Vec::new(),
+                    },
                 };
                 match version_index {
                     3 => SetVersion::V5(statement),

@@ -31,7 +31,7 @@ pub enum BatchVersion {
     V4,
     /// Adds the [`PeriodSummary`], and has other rules than version 4.
     V5,
-    /// Has other rules than version 5.
+    /// Adds the revoked observers, and has other rules than version 5.
     V6,
 }
 
@@ -201,6 +201,9 @@ impl Batch {
 
     /// Clears the fields that the version lacks, and computes the height and the digest.
     fn complete_id(mut self) -> Self {
+        if self.version < BatchVersion::V6 {
+            self.statements.revoked_observers.clear();
+        }
         if self.version < BatchVersion::V5 || self.statements.clocks.is_none() {
             self.statements.period = None;
         }
@@ -276,6 +279,11 @@ impl Batch {
         self.statements.period.as_deref()
     }
 
+    /// See [`OwnerStatements::revoked_observers`].
+    pub fn revoked_observers(&self) -> &[u16] {
+        &self.statements.revoked_observers
+    }
+
     /// Whether this is a stored batch of version 1, whose inputs carry timestamps instead of
     /// heights. Only decoding creates one.
     pub fn is_version_1(&self) -> bool {
@@ -297,6 +305,7 @@ impl Batch {
         size_of::<Self>()
             + self.restart_nonces.len() * 8
             + self.inputs.bytes.len()
+            + size_of_val(self.revoked_observers())
             + self.owner_clocks().map_or(0, size_of_val)
             + self.period_summary().map_or(0, size_of_val)
             + self.link_signatures().map_or(0, |_| MAX_LINK_BYTES)

@@ -10,7 +10,6 @@ mod link;
 mod notification;
 mod receipt;
 mod recovery;
-mod revocations;
 mod seal;
 mod upgrade;
 
@@ -30,7 +29,6 @@ pub use receipt::{Receipt, SessionHint, write_receipt_request_frame};
 pub use recovery::{
     AssemblyStep, RECOVERY_PART_BYTES, RecoveryPart, RecoveryRequest, StatementAssembler,
 };
-pub use revocations::{REVOCATION_REQUEST_FRAME, RevokedObservers};
 pub use seal::{Nonce, NonceFrame, Seal, Sealer, compute_key_digest, write_key_proof_frame};
 pub use upgrade::UPGRADE_REQUEST_FRAME;
 
@@ -346,8 +344,6 @@ pub enum DeviceFrame<'a> {
     RecoveryRequest(RecoveryRequest),
     /// Asks for an [`crate::UpgradeReport`].
     UpgradeRequest,
-    /// Asks for [`RevokedObservers`].
-    RevocationRequest,
     /// Asks for seals.
     Nonce(NonceFrame),
     /// Asks for the keys of the replica's present master secret.
@@ -378,7 +374,6 @@ impl<'a> DeviceFrame<'a> {
             GROUPING_TYPE => Self::Grouping(Grouping::read_body(&mut body)?),
             PING_TYPE => Self::Ping,
             upgrade::UPGRADE_REQUEST_TYPE => Self::UpgradeRequest,
-            revocations::REVOCATION_REQUEST_TYPE => Self::RevocationRequest,
             seal::NONCE_TYPE => Self::Nonce(NonceFrame::read_body(&mut body)?),
             keys::KEY_REQUEST_TYPE => Self::KeyRequest(KeyRequestFrame::read_body(&mut body)?),
             notification::SUBSCRIBE_TYPE => Self::Subscribe(Subscription::read_body(&mut body)?),

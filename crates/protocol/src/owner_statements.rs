@@ -6,6 +6,8 @@ use std::io::{self, Read};
 
 /// Replaces the tag of [`OwnerStatements::clocks`] if a [`PeriodSummary`] follows them.
 const PERIOD_TAG: u8 = 2;
+/// Precedes [`OwnerStatements::revoked_observers`] and then the other fields, unless there are none.
+const REVOCATIONS_TAG: u8 = 3;
 
 /// Readings of the owners' elapsed-time clocks, from which execution bounds the age of a command.
 ///
@@ -38,7 +40,7 @@ pub struct PeriodSummary {
     pub set_size_kib: u32,
 }
 
-/// The fields that a batch has from version 4 on. Its own encoding omits `period`.
+/// The fields that a batch has from version 4 on. Its own encoding is that of version 4.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct OwnerStatements {
     /// Present if the batch has a command, ends a period, or has a set that states a stall.
@@ -48,11 +50,17 @@ pub struct OwnerStatements {
     /// Present if the batch ends a period, from version 5 on, and only beside `clocks`.
     #[borsh(skip)]
     pub period: Option<Box<PeriodSummary>>,
+    /// The observers that at least 3 sets of this tick revoke, from version 6 on.
+    #[borsh(skip)]
+    pub revoked_observers: Vec<u16>,
 }
 
 impl OwnerStatements {
     /// Writes all fields. With a summary, one mask replaces the tags of the readings, so the length is the same.
     pub(crate) fn write_with_period<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if !self.revoked_observers.is_empty() {
+            (REVOCATIONS_TAG, &self.revoked_observers).serialize(writer)?;
+        }
         let (Some(clocks), Some(period)) = (&self.clocks, &self.period) else {
             return self.serialize(writer);
         };
@@ -65,9 +73,16 @@ impl OwnerStatements {
 
     /// Reads what [`Self::write_with_period`] writes.
     pub(crate) fn read_with_period<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let tag = u8::deserialize_reader(reader)?;
+        let (mut tag, mut revoked_observers) = (u8::deserialize_reader(reader)?, Vec::new());
+        if tag == REVOCATIONS_TAG {
+            (revoked_observers, tag) = BorshDeserialize::deserialize_reader(reader)?;
+        }
         if tag != PERIOD_TAG {
-            return Self::deserialize_reader(&mut [tag].chain(reader));
+            let statements = Self::deserialize_reader(&mut [tag].chain(reader))?;
+            return Ok(Self {
+                revoked_observers,
+                ..statements
+            });
         }
         let mut readings_ms = [None; REPLICA_COUNT];
         for owner in ReplicaMask::deserialize_reader(reader)?.iter() {
@@ -82,6 +97,7 @@ impl OwnerStatements {
             })),
             link_signatures,
             period: Some(period),
+            revoked_observers,
         })
     }
 }

@@ -331,7 +331,6 @@ pub fn recover_cluster(
         signing_seeds: &signing_seeds,
         log: log.as_ref(),
         settings: &settings,
-        confirmed_revocations: SharedSettings::list_confirmed_revocations(&collected_keys.settings),
         record: RecoveryRecord {
             built_epoch: if is_rehearsal { 0 } else { epoch },
             prepared_fences: BTreeSet::new(),

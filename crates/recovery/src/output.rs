@@ -1,6 +1,6 @@
 //! Writes the output directory of a recovery, and the key files that no machine has supplied.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
@@ -29,8 +29,6 @@ pub(super) struct EpochOutput<'a> {
     pub log: Option<&'a StatementLog>,
     /// For the machines that have no `replica.toml`.
     pub settings: &'a SharedSettings,
-    /// The revoked observers of the replicas that keep their master secret, and so their machine.
-    pub confirmed_revocations: BTreeSet<u16>,
     /// What the provisioning file must show to later recoveries.
     pub record: RecoveryRecord,
 }
@@ -74,12 +72,7 @@ impl EpochOutput<'_> {
                 )?;
             }
             for replica in ReplicaId::all() {
-                ReplicaConfig::edit_file(staging, replica, |it| {
-                    self.settings.apply_to_config(it);
-                    if !self.signing_seeds.contains_key(&replica) {
-                        it.revoked_observers.clone_from(&self.confirmed_revocations);
-                    }
-                })?;
+                ReplicaConfig::edit_file(staging, replica, |it| self.settings.apply_to_config(it))?;
             }
             let has_new_record = provisioning.as_mut().is_some_and(|it| {
                 let previous = it.keys.recovery.clone();

@@ -5,9 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use vumara_consensus::Settings;
 use vumara_protocol::MATCH_QUORUM;
-use vumara_protocol::frame::RevokedObservers;
 use vumara_server::ReplicaConfig;
-use vumara_service::ClusterRevocations;
 
 /// The fields of [`ReplicaConfig`] that a machine without that file takes from the evidence.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,9 +38,13 @@ impl SharedSettings {
         }
     }
 
-    /// Takes the observers that any of `machines` has revoked, so that a faulty one admits none, and
-    /// the most frequent valid interval.
+    /// Takes the most frequent valid interval, and the observers that 3 or half of `machines` revoke. The
+    /// cluster then revokes those for good, so a faulty machine must not suffice.
     pub(super) fn merge_machines(machines: &[Self]) -> Self {
+        let is_confirmed = |observer: &u16| {
+            let revoking = (machines.iter()).filter(|it| it.revoked_observers.contains(observer));
+            revoking.count() >= machines.len().div_ceil(2).min(MATCH_QUORUM)
+        };
         let intervals = machines.iter().map(|it| it.checkpoint_interval_ms);
         let is_valid = |&checkpoint_interval_ms: &u64| {
             let settings = Settings {
@@ -53,24 +55,12 @@ impl SharedSettings {
         };
         Self {
             revoked_observers: (machines.iter().flat_map(|it| it.revoked_observers.clone()))
+                .filter(is_confirmed)
                 .collect(),
             checkpoint_interval_ms: (intervals.clone().filter(is_valid))
                 .max_by_key(|interval| intervals.clone().filter(|it| it == interval).count())
                 .unwrap_or(Settings::default().checkpoint_interval_ms),
         }
-    }
-
-    /// Returns the observers that a collected machine must revoke too, since a backup may have restored its
-    /// file. Fewer than those of [`Self::merge_machines`], or a faulty one could stop the audit log.
-    pub(super) fn list_confirmed_revocations(machines: &[Self]) -> BTreeSet<u16> {
-        let lists = (machines.iter()).map(|it| RevokedObservers::from_set(&it.revoked_observers));
-        let mut observers = ClusterRevocations::from_lists(&Vec::from_iter(lists)).observers;
-        // Of 3 machines, fewer than 3 admit whatever a single one revokes.
-        observers.retain(|observer| {
-            let revoking = (machines.iter()).filter(|it| it.revoked_observers.contains(observer));
-            revoking.count() >= machines.len().div_ceil(2).min(MATCH_QUORUM)
-        });
-        observers
     }
 
     pub(super) fn apply_to_config(&self, config: &mut ReplicaConfig) {

@@ -28,7 +28,7 @@ pub struct ReplicaConfig {
     pub key_file: PathBuf,
     /// Holds the write-ahead log and the snapshots.
     pub data_directory: PathBuf,
-    /// The observers whose keys are refused.
+    /// The observers whose keys are refused. Once 3 replicas list one, the whole cluster refuses it for good.
     #[serde(default, skip_serializing_if = "is_default")]
     pub revoked_observers: BTreeSet<u16>,
     /// The final batches that are kept for observers.

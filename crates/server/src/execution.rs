@@ -17,6 +17,7 @@ use vumara_protocol::Batch;
 use vumara_storage::SnapshotStore;
 
 use crate::device::{DeviceMailbox, FlowBoard};
+use crate::follower::RevokedObservers;
 use crate::inbox::Inbox;
 use crate::lifecycle::Shutdown;
 use crate::metrics::Metrics;
@@ -35,6 +36,7 @@ pub(crate) struct ExecutionThread {
     pub clock: Clock,
     pub executor: Executor,
     pub schedule: Arc<KeySchedule>,
+    pub revoked_observers: RevokedObservers,
     pub is_key_retired: Arc<AtomicBool>,
     pub commands: Receiver<ExecutionCommand>,
     pub arrivals: Arc<Inbox<Vec<Arrival>>>,
@@ -204,6 +206,9 @@ impl ExecutionThread {
         let output = self.executor.poll(self.clock.read_micros());
         if let Some(chain) = output.chain.take() {
             self.schedule.advance_to(&chain);
+        }
+        if let Some(observers) = output.revoked_observers.take() {
+            *self.revoked_observers.lock() = Some(observers);
         }
         if output.is_key_retired {
             self.is_key_retired.store(true, Ordering::SeqCst);

@@ -35,11 +35,14 @@ const MAX_REQUEST_BYTES: u32 = 256;
 /// The time allowed for sending the next request, and for reading a response.
 const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// `None` until the replica has caught up: see [`vumara_execution::Output::revoked_observers`].
+pub(crate) type RevokedObservers = Arc<Mutex<Option<BTreeSet<u16>>>>;
+
 pub(crate) struct FollowerService {
     pub cluster: Arc<Cluster>,
     pub master_secret: MasterSecret,
     pub key_table: Arc<KeyTable>,
-    pub revoked_observers: BTreeSet<u16>,
+    pub revoked_observers: RevokedObservers,
     pub node: NodeRequester,
     pub archive: Arc<Archive>,
     /// `None` in epoch 0, whose genesis comes with the cluster file.
@@ -113,13 +116,20 @@ impl FollowerService {
                 .compute_credential(observer, derive_observer_key(&self.master_secret, observer))
         {
             Admission::InvalidKey
-        } else if self.revoked_observers.contains(&observer) {
-            Admission::Revoked
+        } else if let Some(refusal) = self.find_refusal(observer) {
+            refusal
         } else if followers.len() >= MAX_FOLLOWER_COUNT || own_count >= MAX_CONNECTIONS_PER_OBSERVER
         {
             Admission::TooManyConnections
         } else {
             Admission::Accepted
+        }
+    }
+
+    fn find_refusal(&self, observer: u16) -> Option<Admission> {
+        match &*self.revoked_observers.lock() {
+            Some(observers) => observers.contains(&observer).then_some(Admission::Revoked),
+            None => Some(Admission::CatchingUp),
         }
     }
 
@@ -133,6 +143,10 @@ impl FollowerService {
             let request = timeout(FOLLOWER_TIMEOUT, read_frame(&mut stream)).await??;
             let turn = self.budget.wait_for_turn(observer).await;
             frame = encode_frame(&self.fetch_response(request).await?);
+            anyhow::ensure!(
+                self.find_refusal(observer).is_none(),
+                "observer={observer} was revoked"
+            );
             turn.charge_response(frame.len());
         }
     }
@@ -208,7 +222,7 @@ mod tests {
             cluster,
             master_secret: MasterSecret(vumara_protocol::MacKey([1; 16])),
             key_table: Arc::default(),
-            revoked_observers: BTreeSet::new(),
+            revoked_observers: Mutex::new(Some(BTreeSet::new())).into(),
             node: NodeRequester {
                 requests,
                 ordering_waker,

@@ -25,7 +25,7 @@ use crate::archive::Archive;
 use crate::device::{Acceptor, DeviceShared, DeviceThread, reserve_connections};
 use crate::epoch::EpochWatcher;
 use crate::execution::{EventSender, ExecutionThread, SnapshotQueue};
-use crate::follower::{FollowerService, GenesisSource, ServingBudget};
+use crate::follower::{FollowerService, GenesisSource, RevokedObservers, ServingBudget};
 use crate::inbox::Inbox;
 use crate::ledger::LedgerQueue;
 use crate::lifecycle::{Shutdown, ThreadGroup};
@@ -309,7 +309,6 @@ fn start_threads(
     for index in 0..device_thread_count {
         let endpoint = DeviceEndpoint::new(identity.clone(), keys.master_secret, index)
             .with_key_table(Arc::clone(&key_table))
-            .with_revoked_observers(&config.revoked_observers)
             .with_upgrade_report(report.clone());
         let thread = DeviceThread::new(
             shared.clone(),
@@ -411,11 +410,12 @@ fn start_threads(
         config.archive.choose_max_bytes(&cluster.roster),
     ));
     status.set_archive(Arc::clone(&archive));
+    let revoked_observers = RevokedObservers::default();
     let followers = Arc::new(FollowerService {
         cluster: Arc::clone(&identity.cluster),
         master_secret: keys.master_secret,
         key_table,
-        revoked_observers: config.revoked_observers.clone(),
+        revoked_observers: revoked_observers.clone(),
         node: node_requester.clone(),
         archive: Arc::clone(&archive),
         genesis: (cluster.epoch > 0).then(|| GenesisSource::new(cluster.initial().clone())),
@@ -470,8 +470,10 @@ fn start_threads(
         clock,
         executor: executor
             .join()
-            .unwrap_or_else(|panic| resume_unwind(panic))?,
+            .unwrap_or_else(|panic| resume_unwind(panic))?
+            .with_revoked_observers(config.revoked_observers.clone()),
         schedule,
+        revoked_observers,
         is_key_retired,
         commands,
         arrivals: shared.arrivals,

@@ -67,12 +67,14 @@ pub enum Admission {
     Accepted,
     /// The credential is wrong.
     InvalidKey,
-    /// The replica's configuration lists the observer as revoked.
+    /// The cluster, or this replica's configuration, has revoked the observer.
     Revoked,
     /// Other connections use this key already, or too many observers are connected.
     TooManyConnections,
     /// The credential is wrong, and the replica has a new master secret with this key for the observer.
     KeyReplaced(SecretId, KeyEntry),
+    /// The replica has not caught up since its start, so it may not know of a revocation.
+    CatchingUp,
 }
 
 /// Returns the frame that contains `value`.

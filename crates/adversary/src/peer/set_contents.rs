@@ -66,6 +66,7 @@ fn falsify_statement(set: &InputSet) -> OwnerStatement {
         requests_batch: true,
         link_signature,
         checkpoint_interval_ms: if set.tick % 128 < 64 { 1 } else { u16::MAX },
+        revoked_observers: vec![0],
     }
 }
 

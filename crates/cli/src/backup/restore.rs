@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use vumara_config::{ClusterConfig, ClusterDirectory, ReplicaKeys, Visibility, replace_toml};
+use vumara_config::{ClusterConfig, ClusterDirectory, ReplicaKeys};
 use vumara_execution::read_snapshot_changes;
 use vumara_protocol::{Digest, MATCH_QUORUM, ReplicaId, SnapshotImage};
 use vumara_recovery::check_genesis_version;
@@ -17,7 +17,7 @@ use vumara_server::ReplicaConfig;
 use vumara_service::upgrade::{
     ClusterRelease, Pin, ProgramStore, compute_running_digest, find_running_program,
 };
-use vumara_service::{ClusterRevocations, fetch_links, fetch_statements, probe_device_port};
+use vumara_service::{fetch_links, fetch_statements, probe_device_port};
 use vumara_storage::Salvage;
 
 use super::audit_log::parse_segment_name;
@@ -250,32 +250,6 @@ fn get_destination(
     }
 }
 
-/// Returns the settings in `source` with the observers that `revocations`, or an earlier run of this
-/// command in `destination`, add to them. Returns `None` if they add none, or if `destination` differs
-/// in anything else.
-fn merge_revocations(
-    source: &Path,
-    destination: &Path,
-    revocations: Option<&ClusterRevocations>,
-) -> Result<Option<ReplicaConfig>> {
-    let saved = ReplicaConfig::load(source)?;
-    let mut merged = saved.clone();
-    if let Ok(existing) = ReplicaConfig::load(destination) {
-        merged.revoked_observers.extend(&existing.revoked_observers);
-        let expected = ReplicaConfig {
-            revoked_observers: existing.revoked_observers.clone(),
-            ..saved.clone()
-        };
-        if existing != expected {
-            return Ok(None);
-        }
-    } else if destination.exists() {
-        return Ok(None);
-    }
-    (merged.revoked_observers).extend(revocations.iter().flat_map(|it| &it.observers));
-    Ok((merged != saved).then_some(merged))
-}
-
 /// Files of another user, such as root, would be unreadable for the service.
 fn check_owner(directory: &Path) -> Result<()> {
     let (Ok(output), user) = (directory.metadata(), rustix::process::geteuid().as_raw()) else {
@@ -342,17 +316,6 @@ pub fn run_restore(arguments: RestoreArguments) -> Result<()> {
             get_source(&sources, REPLICA_KEY_FILE)?,
         )?;
     }
-    let revocations =
-        (replica.is_some() && !arguments.offline).then(|| ClusterRevocations::fetch(&cluster));
-    let merged_config = match sources.get(REPLICA_FILE) {
-        Some((source, _)) => {
-            merge_revocations(source, &get_path(REPLICA_FILE), revocations.as_ref())?
-        }
-        None => None,
-    };
-    if merged_config.is_some() {
-        sources.remove(REPLICA_FILE);
-    }
     for (name, (source, _)) in &sources {
         let path = get_path(name);
         ensure!(
@@ -379,11 +342,6 @@ pub fn run_restore(arguments: RestoreArguments) -> Result<()> {
         cluster.write_changes(&changes_file)?;
     }
     install_files(last)?;
-    if let Some(config) = &merged_config
-        && ReplicaConfig::load(&get_path(REPLICA_FILE)).ok().as_ref() != Some(config)
-    {
-        replace_toml(&get_path(REPLICA_FILE), Visibility::Public, config)?;
-    }
 
     let (mut output, missed_count) = (get_stdout(), cluster.number() - saved_number);
     writeln!(
@@ -392,19 +350,6 @@ pub fn run_restore(arguments: RestoreArguments) -> Result<()> {
         arguments.output.display(),
         cluster.epoch
     )?;
-    if let Some(config) = merged_config.as_ref().or(replica.as_ref()) {
-        let advice = match revocations.map_or(0, |it| it.replica_count) {
-            MATCH_QUORUM.. => "That includes those of the running replicas",
-            _ => {
-                "Fewer than 3 replicas have sent theirs, so add any that were revoked since the backup"
-            }
-        };
-        writeln!(
-            output,
-            "Its {REPLICA_FILE} has revoked_observers={:?}. {advice}.",
-            Vec::from_iter(&config.revoked_observers)
-        )?;
-    }
     if replica.is_some() && !arguments.keep_data {
         writeln!(
             output,

@@ -126,22 +126,14 @@ impl DispatcherClient {
         train: TrainId,
         timeout: Duration,
     ) -> Result<Option<(TrainDetails, bool)>, ClientError> {
-        loop {
-            // Replicas of 0.4.0 lack `ShowTrainHolding`, which only a recovered cluster needs.
-            let query = match self.get_epoch() {
-                0 => Command::ShowTrainDetails { train },
-                _ => Command::ShowTrainHolding { train },
-            };
-            return Ok(match self.send_command_once(&query, timeout)?.reply {
-                CommandReply::TrainDetails(_) if self.get_epoch() > 0 => continue,
-                CommandReply::TrainDetails(details) => Some((details, true)),
-                CommandReply::TrainHolding {
-                    details,
-                    is_confirmed,
-                } => Some((details, is_confirmed)),
-                _ => None,
-            });
-        }
+        let query = Command::ShowTrainHolding { train };
+        Ok(match self.send_command_once(&query, timeout)?.reply {
+            CommandReply::TrainHolding {
+                details,
+                is_confirmed,
+            } => Some((details, is_confirmed)),
+            _ => None,
+        })
     }
 
     /// Returns whether the session is open, and no answer has shown that another process has fenced it.

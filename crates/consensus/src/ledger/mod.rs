@@ -28,6 +28,7 @@ pub(crate) use job::{CountedTick, DecidedSets};
 pub use job::{FinishedLedgerJob, LedgerJob};
 
 use crate::message::InputSet;
+use crate::revocations::collect_revocations;
 use crate::timing::{FIRST_TICK, LAST_PREDECESSOR_TICK, PERIOD_TICKS};
 use listings::Listings;
 use merge::{MergedInput, merge_sets};
@@ -192,7 +193,9 @@ impl Ledger {
         let link_signatures = collect_link_signatures(sets);
         let requests =
             (sets.iter().filter_map(|set| set.get_statement())).filter(|it| it.requests_batch);
-        let is_batch_due = ends_period || requests.count() >= MATCH_QUORUM;
+        let revoked_observers = collect_revocations(sets);
+        let is_batch_due =
+            ends_period || requests.count() >= MATCH_QUORUM || !revoked_observers.is_empty();
         if is_batch_due || is_first_batch || inputs.input_count > 0 || link_signatures.is_some() {
             let has_clocks = ends_period || has_command || !stalled_owners.is_empty();
             let header = BatchHeader {
@@ -205,6 +208,7 @@ impl Ledger {
                     clocks: has_clocks.then(|| self.period.clocks.into()),
                     link_signatures,
                     period: ends_period.then(|| self.period.statistics.to_summary().into()),
+                    revoked_observers,
                 },
             };
             let batch = Batch::from_header(header, inputs);

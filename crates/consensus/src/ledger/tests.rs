@@ -310,6 +310,34 @@ fn ledger_that_continues_from_a_period_end_states_the_same_clocks() {
 }
 
 #[test]
+fn an_observer_is_revoked_once_3_sets_state_it() {
+    let lists = [vec![5, 5, 5, 9], vec![5, 9], vec![], vec![7], vec![9, 7]];
+    let sets = lists
+        .into_iter()
+        .enumerate()
+        .map(|(owner, revoked_observers)| {
+            let statement = OwnerStatement {
+                revoked_observers,
+                ..OwnerStatement::default()
+            };
+            let set = InputSet {
+                version: SetVersion::V6(statement),
+                ..create_set(owner, &[])
+            };
+            borsh::from_slice::<InputSet>(&borsh::to_vec(&set).unwrap()).unwrap()
+        });
+    let mut ledger = create_ledger(1);
+    assert_eq!(apply_sets(&mut ledger, sets.clone().take(4)).batch, None);
+    assert_eq!(
+        apply_sets(&mut ledger, sets)
+            .batch
+            .unwrap()
+            .revoked_observers(),
+        [9]
+    );
+}
+
+#[test]
 fn link_signatures_form_a_batch_once_3_sets_have_the_same_answer() {
     let create_signed_set = |(owner, height): (usize, u64)| {
         let answer = Answer {

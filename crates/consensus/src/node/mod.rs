@@ -120,6 +120,8 @@ pub struct Node {
     elapsed_clock: ElapsedClock,
     /// See [`ExecutionEvent::LinkSigned`].
     link_signature: Option<Arc<LinkSignature>>,
+    /// See [`ExecutionEvent::RevocationsPending`].
+    pending_revocations: Vec<u16>,
     lister: Lister,
     ticks: TickTable,
     participation: Participation,
@@ -203,6 +205,7 @@ impl Node {
             height_ages: HeightAges::new(now),
             elapsed_clock: ElapsedClock::new(own, start.restart_nonce),
             link_signature: None,
+            pending_revocations: Vec::new(),
             lister: Lister::new(own, roster, &settings),
             ticks: TickTable::new(own),
             participation: Participation::new(horizon_record, start.restart_nonce, own_statements),
@@ -311,6 +314,7 @@ impl Node {
                 (self.relay).send_message(now, peer, message, &mut self.outbox)
             }
             ExecutionEvent::LinkSigned(signature) => self.link_signature = signature,
+            ExecutionEvent::RevocationsPending(observers) => self.pending_revocations = observers,
             ExecutionEvent::UpgradeScheduled(upgrade) => self.upgrades.schedule_upgrade(upgrade),
             event => {
                 let is_snapshot = matches!(event, ExecutionEvent::SnapshotSynced(_));

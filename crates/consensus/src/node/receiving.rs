@@ -11,6 +11,7 @@ use crate::message::{
 use crate::participation::RecentStatements;
 use crate::pipeline::serving::MAX_CERTIFICATES_PER_RESPONSE;
 use crate::pipeline::{MAX_IMAGE_COUNT, MAX_RESULTS_PER_HEARTBEAT};
+use crate::revocations::MAX_STATED_REVOCATION_COUNT;
 use crate::timing::{
     FIRST_TICK, MAX_LEAD_TICKS, PERIOD_TICKS, SILENCE_TIMEOUT, VOTE_LIFETIME, WINDOW_TICKS,
 };
@@ -173,6 +174,8 @@ impl Node {
         let is_within_limits = set.inputs.bytes.len() <= self.limits.max_set_bytes
             && set.restart_nonces.len() < REPLICA_COUNT
             && link_signature.is_none_or(|it| it.answer.decision.len() <= MAX_LINK_BYTES / 2)
+            && (set.get_statement())
+                .is_none_or(|it| it.revoked_observers.len() <= MAX_STATED_REVOCATION_COUNT)
             && signature_count <= REPLICA_COUNT;
         require(is_within_limits, "an oversized set")?;
         // A set that is passed on is held only if it is awaited. Its owner can change that while it is

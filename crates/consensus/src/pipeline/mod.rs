@@ -297,6 +297,7 @@ impl BatchPipeline {
             }
             ExecutionEvent::Relay(..)
             | ExecutionEvent::LinkSigned(_)
+            | ExecutionEvent::RevocationsPending(_)
             | ExecutionEvent::UpgradeScheduled(_) => {}
             ExecutionEvent::Failed { height, reason } => {
                 // A failure is reported before the restore that follows it, unless the restore failed.

@@ -174,13 +174,6 @@ impl Connection {
                         context.upgrade_report.write_frame(output);
                     }
                 }
-                Some(DeviceFrame::RevocationRequest) => {
-                    if self.admit_public_request()
-                        && let Some(output) = self.reserve_output()
-                    {
-                        context.revoked_observers.write_frame(output);
-                    }
-                }
                 Some(DeviceFrame::KeyRequest(request)) => {
                     if self.limiter.admit_key_request(request.iter_names().count())
                         && context.has_inherited_links()

@@ -30,7 +30,6 @@ use senders::SenderTable;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use vumara_consensus::{FlowStatus, Micros};
-use vumara_protocol::frame::RevokedObservers;
 use vumara_protocol::frame::{Hello, PROTOCOL_VERSION};
 use vumara_protocol::{
     Challenge, DeviceId, DeviceSecrets, HashDomain, Identity, InputList, MasterSecret,
@@ -81,7 +80,6 @@ pub struct DeviceEndpoint {
     link_frames: LinkFrames,
     statements: Arc<ServedStatements>,
     upgrade_report: SharedUpgradeReport,
-    revoked_observers: RevokedObservers,
     connections: Connections,
     /// The connections that have held answers.
     holding_connections: Vec<ConnectionId>,
@@ -111,7 +109,6 @@ impl DeviceEndpoint {
             link_frames: LinkFrames::default(),
             statements: Arc::default(),
             upgrade_report: SharedUpgradeReport::default(),
-            revoked_observers: RevokedObservers::default(),
             connections: Connections::default(),
             holding_connections: Vec::new(),
             group_buffer: InputList::default(),
@@ -120,12 +117,6 @@ impl DeviceEndpoint {
             flow_status: FlowStatus::default(),
             statistics: EndpointStatistics::default(),
         }
-    }
-
-    /// Serves `observers` instead of an empty list.
-    pub fn with_revoked_observers(mut self, observers: &std::collections::BTreeSet<u16>) -> Self {
-        self.revoked_observers = RevokedObservers::from_set(observers);
-        self
     }
 
     /// Adds a connection, and queues its `Hello`. `serial` must increase with each connection of
@@ -190,7 +181,6 @@ impl DeviceEndpoint {
             link_frames: &self.link_frames,
             statements: &self.statements,
             upgrade_report: &self.upgrade_report,
-            revoked_observers: &self.revoked_observers,
             senders: &mut self.senders,
             received,
             group_buffer: &mut self.group_buffer,

@@ -51,7 +51,6 @@ pub(super) struct ReceiveContext<'a> {
     pub(super) link_frames: &'a LinkFrames,
     pub(super) statements: &'a ServedStatements,
     pub(super) upgrade_report: &'a super::SharedUpgradeReport,
-    pub(super) revoked_observers: &'a vumara_protocol::frame::RevokedObservers,
     pub(super) senders: &'a mut SenderTable,
     pub(super) received: &'a mut Received,
     pub(super) group_buffer: &'a mut InputList,

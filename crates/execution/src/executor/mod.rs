@@ -7,6 +7,7 @@ mod pacer;
 mod reconfiguration;
 mod relay;
 mod replies;
+mod revocations;
 mod routes;
 
 pub use batch_job::{BatchJob, FinishedJob};
@@ -24,6 +25,7 @@ use failed_opens::FailedOpens;
 use notifier::Notifier;
 use relay::{Requester, Responder};
 use replies::Replies;
+use revocations::Revocations;
 use routes::Routes;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -46,6 +48,8 @@ pub struct Output {
     pub chain: Option<Chain>,
     /// Set for good once another key has replaced this replica's. The executor then answers nothing.
     pub is_key_retired: bool,
+    /// The observers to refuse from now on. Serve none before the first list, which follows catching up.
+    pub revoked_observers: Option<BTreeSet<u16>>,
 }
 
 /// Totals since the executor was created.
@@ -102,6 +106,7 @@ pub struct Executor {
     upgrade_tick: Option<u64>,
     /// The answer of the last [`ExecutionEvent::LinkSigned`].
     link_answer: Option<Answer>,
+    revocations: Revocations,
 }
 
 impl Executor {
@@ -135,6 +140,7 @@ impl Executor {
             retirement_tick: None,
             upgrade_tick: None,
             link_answer: None,
+            revocations: Revocations::default(),
             replies: Replies::new(identity),
             notifier: Notifier::default(),
             requester: Requester::default(),
@@ -142,6 +148,13 @@ impl Executor {
             output,
             statistics: ExecutorStatistics::default(),
         }
+    }
+
+    /// Refuses `observers`, and proposes that the cluster does.
+    #[must_use]
+    pub fn with_revoked_observers(mut self, observers: BTreeSet<u16>) -> Self {
+        self.revocations.configured = observers;
+        self
     }
 
     /// Drains `arrivals`, which come from this replica's [`crate::DeviceEndpoint`]s. An input that
@@ -235,6 +248,8 @@ impl Executor {
                 state.call_watcher(|watcher| watcher.outdate_all_trains());
             }
             self.notifier.select_notifications(now, state);
+            let replicated = state.revoked_observers();
+            (self.revocations).follow_state(replicated, self.is_reply_enabled, &mut self.output);
         }
         let outboxes = self.is_replying().then_some(&mut self.output.outboxes[..]);
         self.notifier.send_notifications(&self.routes, outboxes);

@@ -9,6 +9,7 @@ use super::table::DeviceTable;
 use super::{ExecutedBatch, LastAnswers, batch};
 use crate::watcher::{Context, Watcher, WatcherGuard};
 use crate::{ExecutionError, Implementation};
+use std::collections::BTreeSet;
 use std::panic::resume_unwind;
 use std::sync::Arc;
 use vumara_authority::{Authority, Configuration, Layout, SafetyMonitor, Ticket};
@@ -27,6 +28,7 @@ pub(super) struct CurrentState {
     pub(super) layout_tags: Vec<LayoutTag>,
     pub(super) last_batch: BatchId,
     pub(super) clock: LogicalClock,
+    pub(super) revoked_observers: BTreeSet<u16>,
     pub(super) table: Arc<DeviceTable>,
     pub(super) last_answers: LastAnswers,
     pub(super) authority: Box<dyn Authority>,
@@ -125,6 +127,7 @@ impl CurrentState {
             request_buffers: RequestBuffers::default(),
             last_batch: image.checkpoint.batch,
             clock: state.clock,
+            revoked_observers: state.revoked_observers,
             table,
             last_answers: state.last_answers,
             authority,
@@ -163,6 +166,7 @@ impl CurrentState {
         }
         self.clock.advance(batch);
         self.last_batch = batch.id();
+        self.revoked_observers.extend(batch.revoked_observers());
         let time_ms = self.clock.get_time_ms(batch.id().height);
         let window_ms = self.configuration.parameters.confirmation_window_ms;
         self.authority.begin_batch(time_ms);
@@ -204,13 +208,14 @@ impl CurrentState {
             };
 
         let (roster, batch, clock) = (self.roster, self.last_batch, self.clock.clone());
+        let revoked_observers = self.revoked_observers.clone();
         let (changes, sessions) = (
             self.configurations.log().clone(),
             self.table.begin_capture(),
         );
         Box::new(move || {
             // The sessions come first, because execution logs its writes until they are read.
-            let mut writer = ImageWriter::new(roster, batch, &changes, &clock);
+            let mut writer = ImageWriter::new(roster, batch, &changes, &clock, &revoked_observers);
             sessions.read_sessions(|session| {
                 let index = (session.last_input.device.0).checked_sub(roster.initial_counts()[0]);
                 let answer = index.and_then(|index| take_answer(&mut last_answers, index as usize));

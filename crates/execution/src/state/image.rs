@@ -5,6 +5,7 @@
 //! | Header | Borsh: the version, the roster, and the last batch's height and time |
 //! | Changes | Borsh: the [`ChangeLog`] |
 //! | Clock | Borsh: the [`LogicalClock`] |
+//! | Revoked observers | Borsh: their ascending indexes |
 //! | Devices | One entry per device, in identifier order |
 //! | Authority | The [`Snapshot`], up to the end |
 //!
@@ -27,6 +28,7 @@ use super::session::Session;
 use super::{LastAnswers, get_roster};
 use crate::ExecutionError;
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use vumara_authority::{CommandReply, Configuration, Encoding, Snapshot, SwitchReply, TrainReply};
 use vumara_change::{Chain, ChangeLog, ClusterReply};
@@ -57,7 +59,7 @@ pub fn create_genesis(configuration: &Configuration) -> SnapshotImage {
     let roster = get_roster(configuration);
     let clock = LogicalClock::new(0, 0);
     let (batch, changes) = (BatchId::default(), ChangeLog::default());
-    let mut writer = ImageWriter::new(roster, batch, &changes, &clock);
+    let mut writer = ImageWriter::new(roster, batch, &changes, &clock, &[].into());
     for device in (0..roster.device_count()).map(DeviceId) {
         writer.write_device(&Session::unopened(device, 0), None);
     }
@@ -76,6 +78,7 @@ impl ImageWriter {
         batch: BatchId,
         changes: &ChangeLog,
         clock: &LogicalClock,
+        revoked_observers: &BTreeSet<u16>,
     ) -> Self {
         let header = Header {
             version: STATE_VERSION,
@@ -86,7 +89,7 @@ impl ImageWriter {
         // Growing by doubling would copy the image, and leave the allocator blocks of every size.
         let mut bytes =
             Vec::with_capacity(roster.device_count() as usize * TYPICAL_BYTES_PER_DEVICE);
-        borsh::to_writer(&mut bytes, &(header, changes, clock))
+        borsh::to_writer(&mut bytes, &(header, changes, clock, revoked_observers))
             .expect("writing to a Vec cannot fail");
         Self {
             batch,
@@ -168,6 +171,7 @@ pub(super) struct DecodedImage {
     /// In logical time.
     pub(super) configuration: Configuration,
     pub(super) clock: LogicalClock,
+    pub(super) revoked_observers: BTreeSet<u16>,
     pub(super) last_answers: LastAnswers,
     pub(super) snapshot: Snapshot,
 }
@@ -243,6 +247,7 @@ impl<'a> ImageReader<'a> {
         }
         self.header.roster = roster;
         let clock: LogicalClock = self.read_part("clock")?;
+        let revoked_observers = self.read_part("revoked_observers")?;
         let mut last_answers = LastAnswers::new();
         for device in (0..roster.device_count()).map(DeviceId) {
             let (session, answer) =
@@ -259,6 +264,7 @@ impl<'a> ImageReader<'a> {
         Ok(DecodedImage {
             configuration,
             clock,
+            revoked_observers,
             last_answers,
             snapshot,
         })

@@ -32,6 +32,7 @@ use clock::convert_report_age;
 use current::CurrentState;
 use last_answer::LastAnswers;
 use replay::Replay;
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use table::DeviceTable;
 use vumara_authority::{Configuration, Recovery, Snapshot};
@@ -217,6 +218,14 @@ impl StateMachine {
     /// The applied changes, with their layouts' differences.
     pub fn change_log(&self) -> &ChangeLog {
         self.configurations().log()
+    }
+
+    /// The observers that 3 replicas have revoked.
+    pub fn revoked_observers(&self) -> &BTreeSet<u16> {
+        match &self.state {
+            State::Released(_) => const { &BTreeSet::new() },
+            State::Current(state) => &state.revoked_observers,
+        }
     }
 
     /// The blocks that have replaced retired ones, oldest change first.

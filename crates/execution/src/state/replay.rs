@@ -98,7 +98,7 @@ impl Replay {
         let converted = (self.frozen.convert_state()).map_err(ExecutionError::InvalidSnapshot)?;
         let (roster, batch) = (self.frozen.get_roster(), self.frozen.last_batch());
         let clock = LogicalClock::from(&converted);
-        let mut writer = ImageWriter::new(roster, batch, &converted.changes, &clock);
+        let mut writer = ImageWriter::new(roster, batch, &converted.changes, &clock, &[].into());
         let mut answers = std::iter::repeat_n(None, roster.initial_counts()[0] as usize)
             .chain(converted.last_answers);
         for session in &converted.sessions {

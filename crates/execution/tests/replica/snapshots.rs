@@ -314,3 +314,34 @@ fn fetched_snapshot_is_saved_first_and_replaces_the_jobs_up_to_its_height() {
         );
     }
 }
+
+#[test]
+fn revoked_observers_outlast_a_snapshot_and_a_recovery() {
+    let mut replica = Replica::start().populate();
+    let statements = vumara_protocol::OwnerStatements {
+        revoked_observers: vec![3, 9],
+        ..Default::default()
+    };
+    let batch =
+        vumara_protocol::Batch::clone(&replica.create_batch([])).with_statements(statements);
+    replica.last_batch = batch.id();
+    replica.submit_batch(batch.into(), false);
+    let image = replica.take_snapshot();
+    let (cluster, configuration) = (
+        &replica.deployment.cluster,
+        &replica.deployment.configuration,
+    );
+    let restore_state = |image| {
+        vumara_execution::StateMachine::restore(cluster, configuration, &get_tables(), image)
+            .unwrap()
+    };
+    let recovery = vumara_authority::Recovery {
+        epoch: 2,
+        may_have_lost_answers: true,
+        fence_duration_ms: 1,
+    };
+    let genesis = restore_state(&image)
+        .create_epoch_genesis(recovery)
+        .unwrap();
+    assert_eq!(*restore_state(&genesis).revoked_observers(), [3, 9].into());
+}

@@ -19,6 +19,10 @@ const WITHHELD: Outcome = Outcome::Accepted(AuthorityEnd::Obstructed {
     block: BlockId(4),
     obstacle: Obstacle::Held { holder: HOLDER },
 });
+const FENCED: Outcome = Outcome::Accepted(AuthorityEnd::Obstructed {
+    block: BlockId(1),
+    obstacle: Obstacle::Unknown,
+});
 
 /// Dates `input` at the newest height, and executes it.
 fn execute_dated(fixture: &mut Fixture, input: &Input, session: u32) {
@@ -199,7 +203,7 @@ fn upgrade_withholds_the_blocks_of_a_train_that_has_had_another_session() {
         (BatchVersion::V5, 1, (GRANTED, 6)),
         (BatchVersion::V6, 1, (GRANTED, 6)),
         (BatchVersion::V5, 2, (WITHHELD, 4)),
-        (BatchVersion::V6, 2, (WITHHELD, 4)),
+        (BatchVersion::V6, 2, (FENCED, 1)),
     ] {
         let mut fixture = Fixture::start_with_rules(get_tables(), BatchVersion::V2);
         if session == 2 {
@@ -335,15 +339,33 @@ fn completed_removal_frees_only_the_withheld_blocks_that_it_releases() {
 }
 
 #[test]
-#[should_panic(expected = "the earlier process may still rely on block 4")]
 fn upgrade_from_version_2_withholds_a_block_that_was_released_just_before() {
+    use BatchVersion::{V2, V3, V4, V5, V6};
+    // A faulty owner's set can form the first batch after the upgrade.
+    for first_version in [V3, V4, V5, V6] {
+        let mut fixture = Fixture::start_with_rules(get_tables(), V2);
+        release_in_new_session(&mut fixture);
+        fixture.replica.batch_version = first_version;
+        let image = fixture.replica.take_snapshot();
+        fixture.replica.restore_image(image);
+        fixture.replica.batch_version = V6;
+        fixture.execute_steps(WITHHELD_STEP_COUNT - 1);
+        assert_eq!(
+            request_clear_track(&mut fixture),
+            (FENCED, 1),
+            "the earlier process may still rely on block 4"
+        );
+        execute_past_step(&mut fixture, 2);
+        assert_eq!(request_clear_track(&mut fixture), (GRANTED, 6));
+    }
+}
+
+#[test]
+fn later_upgrade_of_a_cluster_of_version_2_stops_no_train() {
     let mut fixture = Fixture::start_with_rules(get_tables(), BatchVersion::V2);
     release_in_new_session(&mut fixture);
+    fixture.replica.batch_version = BatchVersion::V5;
+    execute_past_step(&mut fixture, WITHHELD_STEP_COUNT + 1);
     fixture.replica.batch_version = BatchVersion::V6;
-    fixture.replica.execute_batch([]);
-    assert_ne!(
-        request_clear_track(&mut fixture),
-        (GRANTED, 6),
-        "the earlier process may still rely on block 4"
-    );
+    assert_eq!(request_clear_track(&mut fixture), (GRANTED, 6));
 }

@@ -7,7 +7,7 @@ use crate::conversion::transcode_value;
 use crate::state::{ReleasedState, Session};
 use std::sync::Arc;
 use vumara_authority as current;
-use vumara_protocol::{Cluster, SnapshotImage};
+use vumara_protocol::{Cluster, DeviceClass, SnapshotImage};
 
 /// A state in the current types.
 pub struct ConvertedState {
@@ -58,6 +58,25 @@ pub fn convert_snapshot(snapshot: &Snapshot) -> current::Snapshot {
         switches: transcode_value(&snapshot.switches),
         restorable_blocks: snapshot.restorable_blocks.clone(),
         unconfirmed_trains: snapshot.unconfirmed_trains.clone(),
+    }
+}
+
+/// Versions 1 and 2 withheld nothing, and recorded no holder of a block that a train's new process had
+/// released. Its earlier process may rely on any block for `wait_ms` (rule 23).
+fn fence_blocks(snapshot: &mut current::Snapshot, wait_ms: u64) {
+    // A recovery has fenced them since.
+    if snapshot.fence_duration_ms > 0 {
+        return;
+    }
+    snapshot.fence_duration_ms = wait_ms;
+    let ends_at_ms = Some(snapshot.batch_time_ms + wait_ms);
+    for block in (0..snapshot.blocks.len() as u32).map(current::BlockId) {
+        if let current::BlockRecord::Clear { .. } = snapshot.blocks[block.index()] {
+            snapshot.blocks[block.index()] = current::BlockRecord::Disturbed;
+        }
+        if !snapshot.is_retired(block) {
+            snapshot.fences.push(current::Fence { block, ends_at_ms });
+        }
     }
 }
 
@@ -138,6 +157,28 @@ impl ReplayState {
         Ok(self)
     }
 
+    fn has_train_restarted(&self) -> bool {
+        self.get_roster().iter_devices().any(|(device, class)| {
+            let session = &self.sessions[device.0 as usize];
+            matches!(class, DeviceClass::Train(_))
+                && (session.last_input.generation, session.number()) > (0, 1)
+        })
+    }
+
+    /// Returns whether version 1 or 2 may have run within `wait_ms`. A batch of a faulty owner's set can
+    /// convert such a state to version 4 or 5 first, so this reads what that conversion leaves: every
+    /// bucket lifted, and removals without a session.
+    fn follows_version_2(&self, snapshot: &current::Snapshot, wait_ms: u64) -> bool {
+        let is_recent_conversion = |removal: &current::Removal| {
+            removal.creation.session.is_none()
+                && snapshot.batch_time_ms - removal.creation.time_ms <= wait_ms
+        };
+        let follows_version_1 = self.clock.start_height >= self.clock.step_heights[0].max(1);
+        follows_version_1
+            || (snapshot.lifted_buckets.len() == 1 << 16
+                && snapshot.removals.iter().any(is_recent_conversion))
+    }
+
     pub fn convert_snapshot(&self) -> current::Snapshot {
         convert_snapshot(&self.export_snapshot())
     }
@@ -145,9 +186,14 @@ impl ReplayState {
     /// Returns what the current rules continue from, after the last batch.
     pub fn convert_state(mut self) -> ConvertedState {
         self.upgrade_to_version_5();
+        let mut snapshot = self.convert_snapshot();
+        let wait_ms = self.get_logical_configuration().parameters.removal_wait_ms;
+        if self.has_train_restarted() && self.follows_version_2(&snapshot, wait_ms) {
+            fence_blocks(&mut snapshot, wait_ms);
+        }
         ConvertedState {
             changes: convert_changes(&self.configurations.log),
-            snapshot: self.convert_snapshot(),
+            snapshot,
             start_height: self.clock.start_height,
             step_time_ms: self.clock.step_time_ms,
             step_heights: self.clock.step_heights,

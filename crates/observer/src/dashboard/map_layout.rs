@@ -22,12 +22,10 @@ pub struct MapLayout {
     /// `None` for a retired block.
     pub block_names: Vec<Option<String>>,
     pub block_lengths_m: Vec<u32>,
-    /// [`Layout::compute_safe_length_m`] of each link, rounded down. Release 0.4.0 serves none.
-    #[serde(default)]
+    /// [`Layout::compute_safe_length_m`] of each link, rounded down.
     pub link_lengths_dm: Vec<u64>,
     pub retired_block_names: Vec<(u32, String)>,
-    /// The block and the name of each switch. Release 0.4.0 serves none.
-    #[serde(default)]
+    /// The block and the name of each switch.
     pub switch_names: Vec<(u32, String)>,
     pub stations: BTreeMap<String, Vec<u32>>,
     pub borders: Vec<MapBorder>,
@@ -99,15 +97,9 @@ impl MapLayout {
         BlockId(self.link_blocks[segment.0 as usize / 2])
     }
 
-    /// Returns at most the length of `segment`. A block's length is that of its longest link.
+    /// Returns at most the length of `segment`.
     pub fn get_safe_length_m(&self, segment: SegmentId) -> f64 {
-        let (link, block) = (segment.index() / 2, self.get_block(segment));
-        let count_links = || self.link_blocks.iter().filter(|&&it| it == block.0).count();
-        match self.link_lengths_dm.get(link) {
-            Some(&length_dm) => length_dm as f64 / 10.0,
-            None if count_links() == 1 => self.block_lengths_m[block.index()].into(),
-            None => 0.0,
-        }
+        self.link_lengths_dm[segment.index() / 2] as f64 / 10.0
     }
 
     /// Little-endian words: the link count, each link's block, the index of each link's first point,

@@ -117,6 +117,14 @@ fn batch_encoding_and_digest() {
                 checkpoint_interval_ms: 8_000,
                 set_size_kib: 7,
             })),
+            revoked_observers: Vec::new(),
+        })
+    );
+    assert_eq!(
+        decode_batch("010000f8 0500000000000000 0600000000000000 03 01000000 0900 00 00"),
+        batch.clone().with_statements(OwnerStatements {
+            revoked_observers: vec![9],
+            ..OwnerStatements::default()
         })
     );
     assert_eq!(

@@ -486,7 +486,7 @@ fn one_of_3_collected_machines_revokes_no_observer_on_the_others() {
             revoked_observers: observers.iter().copied().collect(),
             checkpoint_interval_ms: 8_000,
         });
-        crate::settings::SharedSettings::list_confirmed_revocations(&machines)
+        crate::settings::SharedSettings::merge_machines(&machines).revoked_observers
     };
     assert_eq!(list_revocations([&[0, 7], &[7], &[]]), [7].into());
 }
@@ -509,7 +509,7 @@ fn a_machine_with_restored_settings_gets_the_revoked_observers_that_the_others_c
     }
     edit_revocations(4, &[5, 6]);
     fixture.recover_without_proven_loss(&Vec::from_iter(&inputs));
-    for (index, expected) in [(3, &[5, 7][..]), (4, &[0, 5, 6, 7])] {
+    for (index, expected) in [(3, &[5, 7][..]), (4, &[5, 6, 7])] {
         fixture.install_output(index, index).unwrap();
         assert_eq!(edit_revocations(index, &[]), expected);
     }

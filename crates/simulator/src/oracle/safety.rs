@@ -242,6 +242,7 @@ impl World {
             ExecutionEvent::Restored(_)
             | ExecutionEvent::Relay(..)
             | ExecutionEvent::LinkSigned(_)
+            | ExecutionEvent::RevocationsPending(_)
             | ExecutionEvent::UpgradeScheduled(_) => {}
         }
     }

@@ -36,6 +36,10 @@ pub fn check_layout(layout: &MapLayout) -> Result<()> {
         layout.link_points.len() == link_count && layout.link_points.iter().all(|it| it.len() > 1),
         "link_points does not have link_count={link_count} polylines"
     );
+    ensure!(
+        layout.link_lengths_dm.len() == link_count,
+        "link_lengths_dm does not have link_count={link_count} entries"
+    );
     let blocks = (layout.link_blocks.iter())
         .chain(layout.stations.values().flatten())
         .chain(layout.switch_names.iter().map(|it| &it.0))
