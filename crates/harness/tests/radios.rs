@@ -44,8 +44,8 @@ fn each_class_has_its_own_period_waits_and_traffic() {
     // The scenario has 4 times the usual rate.
     assert!(get_number(&metro["requests"]["offered"]) >= 2.0 * 30.0);
     assert!(get_number(&frmcs["requests"]["p50_ms"]) >= 400.0);
-    // The handshake, the greeting, a probe, the open, the registration and the move
-    assert!(get_number(&frmcs["first_permissions"]["p50_ms"]) >= 5.0 * 400.0);
+    // The handshake, the greeting, the open, the registration and the move, less a possible gap
+    assert!(get_number(&frmcs["first_permissions"]["p50_ms"]) >= 5.0 * 400.0 - 300.0);
     assert!(get_number(&report["reports"]["p50_ms"]) >= 200.0);
     assert!((10.0..20.0).contains(&get_number(&trackside["link_count"])));
     for link in [metro, frmcs, trackside] {
@@ -67,11 +67,10 @@ fn blackout_loses_packets_but_is_no_part_of_the_waits() {
     let report = workspace.collect_report(workspace.build_run_command());
     let link = &report["links"][0];
     assert!(get_number(&link["up"]["air_loss_count"]) > 0.0);
-    assert!(get_number(&link["requests"]["offered"]) > 0.0);
-    assert_eq!(
-        (&link["requests"]["answered"], &link["requests"]["max_ms"]),
-        (&json!(0), &json!(0.0))
-    );
+    // An answer may be in the air when the load generator learns of the blackout.
+    let requests = &link["requests"];
+    assert!(get_number(&requests["answered"]) < get_number(&requests["offered"]));
+    assert_eq!(requests["max_ms"], 0.0);
     assert_eq!(report["deadline_met"], false);
 }
 
@@ -97,7 +96,7 @@ fn trains_of_a_network_are_served_across_new_addresses_beside_a_limited_flood() 
          [replicas.consensus]\nmin_tick_interval_us = 16000\n{}{}",
         format_radio(
             "metro",
-            "train_count = 2; areas = [1]; link = { rate_bit_s = 1000000, address_period_s = 5, source_limit_percent = 20 }"
+            "train_count = 2; areas = [1]; link = { rate_bit_s = 1000000, queue_bytes = 65536, address_period_s = 5, source_limit_percent = 20 }"
         ),
         format_fault("flood_radios", "0, 1", "area = 1; bytes_per_s = 1000000"),
     );

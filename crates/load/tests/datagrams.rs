@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, UdpSocket};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use vumara_link_model::{ClassId, Direction, Emulator, Event, LinkId, LinkProfile, Micros, Source};
 use vumara_load::DatagramSockets;
@@ -15,8 +15,9 @@ struct Network {
     emulator: Emulator<SocketAddr>,
     sockets: DatagramSockets,
     server: UdpSocket,
-    /// By the link that the payload names, where the server has seen it come from.
-    senders: BTreeMap<Vec<u8>, Vec<SocketAddr>>,
+    stranger: UdpSocket,
+    /// By link, where the server has seen it come from.
+    senders: BTreeMap<usize, Vec<SocketAddr>>,
 }
 
 impl Network {
@@ -31,6 +32,7 @@ impl Network {
             emulator,
             sockets,
             server,
+            stranger: UdpSocket::bind("127.0.0.1:0").unwrap(),
             senders: BTreeMap::new(),
         }
     }
@@ -63,16 +65,30 @@ impl Network {
             self.sockets
                 .send_datagram((link, address), key, &payload)
                 .unwrap();
-            let (length, sender) = self.server.recv_from(&mut buffer).unwrap();
-            self.senders
-                .entry(buffer[..8].to_vec())
-                .or_default()
-                .push(sender);
-            self.server.send_to(&buffer[..length], sender).unwrap();
-            let send_down = |device, sender, bytes: &[u8]| {
-                (self.emulator).send_datagram_down(now, device, (sender, Source(0)), bytes.to_vec())
+            // The server's port may have been another program's.
+            let sender = loop {
+                let (length, sender) = self.server.recv_from(&mut buffer).unwrap();
+                if buffer[..length] == payload {
+                    break sender;
+                }
             };
-            self.sockets.receive_datagrams(TIMEOUT, send_down).unwrap();
+            self.senders.entry(link.0).or_default().push(sender);
+            self.stranger.send_to(b"unsolicited", sender).unwrap();
+            self.server.send_to(&payload, sender).unwrap();
+            let (mut is_received, start) = (false, Instant::now());
+            while !is_received {
+                assert!(start.elapsed() < TIMEOUT);
+                let send_down = |device, sender, bytes: &[u8]| {
+                    (self.emulator).send_datagram_down(
+                        now,
+                        device,
+                        (sender, Source(0)),
+                        bytes.to_vec(),
+                    );
+                    is_received = true;
+                };
+                self.sockets.receive_datagrams(TIMEOUT, send_down).unwrap();
+            }
         }
         echoes
     }

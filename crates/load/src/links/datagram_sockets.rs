@@ -13,13 +13,20 @@ const MAX_EVENT_COUNT: usize = 4 << 10;
 /// It holds any datagram, so that the link can refuse an oversized one.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
+struct LinkSocket {
+    address: Address,
+    socket: UdpSocket,
+    /// Like a NAT, it accepts datagrams only from these. Its port may have been another program's.
+    destinations: Vec<SocketAddr>,
+}
+
 /// One socket per link, for all replicas of all areas. A new address of the link gets a new port.
 ///
 /// Pass it each datagram that an emulator delivers upwards, and pass the emulator what it receives.
 pub struct DatagramSockets {
     poll: Poll,
     events: Events,
-    sockets: FxHashMap<LinkId, (Address, UdpSocket)>,
+    sockets: FxHashMap<LinkId, LinkSocket>,
     buffer: Box<[u8]>,
 }
 
@@ -41,19 +48,32 @@ impl DatagramSockets {
         destination: SocketAddr,
         payload: &[u8],
     ) -> io::Result<()> {
-        if self.sockets.get(&link).is_none_or(|it| it.0 != address) {
+        if self
+            .sockets
+            .get(&link)
+            .is_none_or(|it| it.address != address)
+        {
             // The old socket is still open, so the port differs.
             let mut socket = UdpSocket::bind(match destination {
                 SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
                 SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
             })?;
             (self.poll.registry()).register(&mut socket, Token(link.0), Interest::READABLE)?;
-            self.sockets.insert(link, (address, socket));
+            let destinations = Vec::new();
+            self.sockets.insert(
+                link,
+                LinkSocket {
+                    address,
+                    socket,
+                    destinations,
+                },
+            );
         }
-        self.sockets[&link]
-            .1
-            .send_to(payload, destination)
-            .map(drop)
+        let entry = self.sockets.get_mut(&link).expect("the link has a socket");
+        if !entry.destinations.contains(&destination) {
+            entry.destinations.push(destination);
+        }
+        entry.socket.send_to(payload, destination).map(drop)
     }
 
     /// Waits up to `timeout` for datagrams, and passes each to `handle_datagram` with its link and its sender.
@@ -67,9 +87,14 @@ impl DatagramSockets {
             result => result?,
         }
         for link in self.events.iter().map(|event| LinkId(event.token().0)) {
-            let (address, socket) = &self.sockets[&link];
+            let LinkSocket {
+                address,
+                socket,
+                destinations,
+            } = &self.sockets[&link];
             loop {
                 match socket.recv_from(&mut self.buffer) {
+                    Ok((_, sender)) if !destinations.contains(&sender) => {}
                     Ok((length, sender)) => {
                         handle_datagram((link, *address), sender, &self.buffer[..length])
                     }
