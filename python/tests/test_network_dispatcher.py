@@ -89,6 +89,16 @@ def test_holding_in_an_area_without_the_order_outweighs_a_path_of_an_earlier_jou
     assert not stop.is_train_covered
 
 
+def lift_listed_restriction(dispatcher, restriction_id):
+    """Lift another client's restriction by the serials that the refusals state."""
+    lifts = {
+        area: commands.WithSerial(result.reply.entries[0].serial, commands.Lift(restriction_id))
+        for area, result in dispatcher.lift_restriction(restriction_id, TIMEOUT_S).items()
+        if result.status is AreaStatus.REFUSED
+    }
+    return list_statuses(dispatcher.send_commands(lifts, TIMEOUT_S))
+
+
 def test_lift_ends_only_the_restriction_that_its_sender_saw(railway):
     owner = create_dispatcher(railway, 1)
     owner.restrict_blocks(7, [(1, 0)], commands.StopBlocks, TIMEOUT_S)
@@ -98,15 +108,10 @@ def test_lift_ends_only_the_restriction_that_its_sender_saw(railway):
     assert list_statuses(results) == [refused] * 2
     assert list_statuses(owner.lift_restriction(7, TIMEOUT_S)) == [APPLIED, refused]
 
-    # The link stalls for 6 s after the call, which so precedes the stop.
-    offsets_ms = []
-    delayed = create_dispatcher(
-        railway, 2, lambda: read_monotonic_ms() - (offsets_ms.pop() if offsets_ms else 0)
-    )
-    owner.restrict_blocks(8, [(0, 0)], commands.StopBlocks, TIMEOUT_S)
-    offsets_ms.append(6000)
-    result = delayed.lift_restriction(8, TIMEOUT_S)[0]
-    assert result.reply == commands.Refused(commands.UnknownRestriction())
+    # Another dispatcher has not seen the stop, and gets its serial.
+    stop = owner.restrict_blocks(8, [(0, 0)], commands.StopBlocks, TIMEOUT_S)[0]
+    result = create_dispatcher(railway, 2).lift_restriction(8, TIMEOUT_S)[0]
+    assert (result.status, result.reply.entries[0].serial) == (refused, stop.serial)
 
     # A standby fences `owner`, whose queries must not take the session back.
     standby, query = create_dispatcher(railway, 1), {0: commands.ShowRestriction(8)}
@@ -211,8 +216,6 @@ def test_orders_reach_an_area_after_its_recovery(railway):
     for dispatcher, expected in zip(
         dispatchers[::-1], [AreaStatus.AWAITING_CONFIRMATION, APPLIED], strict=True
     ):
-        results = dispatcher.lift_restriction(STOP_ORDER_ID, TIMEOUT_S)
-        assert list_statuses(results) == [expected, AreaStatus.NOT_CONCERNED]
+        assert lift_listed_restriction(dispatcher, STOP_ORDER_ID) == [expected]
     # A new process has the network's files of epoch 0.
-    restarted = create_dispatcher(railway, 1)
-    assert list_statuses(restarted.lift_restriction(0, TIMEOUT_S)) == [APPLIED] * 2
+    assert lift_listed_restriction(create_dispatcher(railway, 1), 0) == [APPLIED] * 2

@@ -4,6 +4,7 @@
 """
 
 import dataclasses
+import itertools
 import shutil
 from pathlib import Path
 
@@ -21,7 +22,7 @@ ORDER_ID = 7
 @pytest.fixture
 def restrictions(monkeypatch):
     """Replace the areas' connections. Return each area's only restriction, by its cluster_id."""
-    entries = {}
+    entries, numbers = {}, itertools.count()
 
     class MockConsole(network_dispatcher._AreaConsole):
         def __init__(self, cluster, *_):
@@ -29,6 +30,9 @@ def restrictions(monkeypatch):
 
         def close(self):
             pass
+
+        def get_index(self):
+            return 0
 
         def open_session(self):
             yield from ()
@@ -48,13 +52,14 @@ def restrictions(monkeypatch):
                 kind = commands.StopBlocksKind() if has_blocks else restriction
                 summary = commands.RestrictionSummary(restriction_id, 0, kind, 1, True)
                 entries[cluster_id] = commands.RestrictionEntry(
-                    summary, commands.Serial(0, 0), reason
+                    summary, commands.Serial(0, next(numbers)), reason
                 )
                 return commands.Imposed(summary)
             case commands.ListRestrictionDetails():
                 page = (entries[cluster_id],) if cluster_id in entries else ()
                 return commands.RestrictionDetailsPage(page, None)
-            case commands.Lift():
+            case commands.WithSerial(serial, commands.Lift()):
+                assert serial == entries[cluster_id].serial
                 del entries[cluster_id]
                 return commands.Applied()
         raise NotImplementedError(f"command={command!r}")
@@ -86,25 +91,25 @@ def test_stop_in_every_area_covers_the_train_after_a_layout_change(tmp_path, has
         assert dispatcher.stop_train(ORDER_ID, 0).is_train_covered
 
 
-@pytest.mark.parametrize(
-    ("orders", "expected_count"),
-    [
-        ([[(0, 0), (1, 0)]], 0),
-        ([[(0, 0)], [(1, 0)]], 2),
-    ],
-    ids=["one_order", "two_orders"],
-)
-def test_lift_without_serials_ends_at_most_one_order(
-    tmp_path, restrictions, orders, expected_count
-):
-    network = load_single_area(tmp_path, has_change=False)
+def load_two_areas(directory):
+    network = load_single_area(directory, has_change=False)
     (area,) = network.areas
     cluster = dataclasses.replace(area.cluster, cluster_id=bytes(16))
     other_area = dataclasses.replace(area, name="other", cluster=cluster)
-    network = dataclasses.replace(network, areas=(area, other_area))
-    for blocks in orders:
-        with create_dispatcher(network) as dispatcher:
-            dispatcher.restrict_blocks(ORDER_ID, blocks, commands.StopBlocks)
-    with create_dispatcher(network) as dispatcher:
-        dispatcher.lift_restriction(ORDER_ID)
-    assert len(restrictions) == expected_count
+    return dataclasses.replace(network, areas=(area, other_area))
+
+
+def test_lift_ends_only_the_serials_that_its_dispatcher_has_imposed(tmp_path, restrictions):
+    network = load_two_areas(tmp_path)
+    with create_dispatcher(network) as owner, create_dispatcher(network) as other:
+        owner.restrict_blocks(ORDER_ID, [(0, 0), (1, 0)], commands.StopBlocks)
+        results = other.lift_restriction(ORDER_ID)
+        assert [result.status for result in results.values()] == [AreaStatus.REFUSED] * 2
+        # The mock lets it replace the part in area 1.
+        other.restrict_blocks(ORDER_ID, [(1, 0)], commands.StopBlocks)
+        results = owner.lift_restriction(ORDER_ID)
+    assert [result.status for result in results.values()] == [
+        AreaStatus.APPLIED,
+        AreaStatus.REFUSED,
+    ]
+    assert list(restrictions) == [bytes(16)]

@@ -1,7 +1,7 @@
 """Sends one dispatcher's orders to the areas of a network, on the caller's thread."""
 
+import contextlib
 import enum
-import re
 import resource
 import selectors
 import time
@@ -37,8 +37,6 @@ _AreaOrder: TypeAlias = Callable[[int, "_AreaConsole"], _Steps["AreaResult"]]
 _FILES_PER_AREA = 32
 """Covers an area's 7 connections, concurrent attempts to connect, and the application's share."""
 _STOPS = (commands.StopAll, commands.StopBlocks, commands.StopTrain)
-_ORDER_TAG_PATTERN = re.compile(r"\[order [0-9a-f]{8}\]$")
-"""Ends the reason of each part of an order for several areas."""
 
 
 class AreaStatus(enum.IntEnum):
@@ -71,6 +69,8 @@ class AreaResult:
     """For an order about a train, its state afterwards, if the area has stated it."""
     is_train_confirmed: bool = False
     """Whether `train` is present, and no recovery may have restored a path that it has left."""
+    serial: commands.Serial | None = None
+    """For a restriction that is imposed, its serial, if the area has stated it."""
 
 
 @dataclass(frozen=True)
@@ -80,20 +80,6 @@ class TrainOrderResult:
     areas: dict[int, AreaResult]
     is_train_covered: bool
     """Whether the order is in effect wherever the train holds blocks."""
-
-
-@dataclass(frozen=True)
-class _OrderParts:
-    """What identifies the parts of an order."""
-
-    kind: commands.RestrictionKind
-    reason: str
-    areas: frozenset[int]
-    """Those that are known to have a part. In another, only a tag in `reason` proves one."""
-
-    def contains(self, area: int, entry: commands.RestrictionEntry) -> bool:
-        has_tag = entry.reason == self.reason and bool(_ORDER_TAG_PATTERN.search(self.reason))
-        return entry.summary.kind == self.kind and (area in self.areas or has_tag)
 
 
 def _classify_reply(reply: CommandReply) -> AreaStatus:
@@ -162,8 +148,6 @@ class _AreaConsole(Client):
             yield from self.await_condition(self._is_connected)
         dispatcher.send_command(command, self.called_ms)
         yield from self.await_condition(lambda: not dispatcher.is_waiting)
-        if dispatcher.repeat_refused_command(command):
-            yield from self.await_condition(lambda: not dispatcher.is_waiting)
         dispatcher.check_session()
         if dispatcher.reply is None:
             raise VumaraError(f"command={command!r} was abandoned, and may have executed")
@@ -192,31 +176,41 @@ class _AreaConsole(Client):
             result = yield from self.send_once(command)
         except RecoveredError:
             result = yield from self.send_once(command)
-        if result.reply == commands.Refused(commands.IdentifierInUse()):
+        if isinstance(result.reply, commands.Imposed | commands.PartlyImposed):
+            with contextlib.suppress(TimeoutError, VumaraError):
+                serial = yield from self.read_own_serial(restriction_id, reason)
+                return replace(result, serial=serial)
+            self.has_failed = True
+        elif result.reply == commands.Refused(commands.IdentifierInUse()):
+            serial = yield from self.read_own_serial(restriction_id, reason)
             stored = yield from self.send_once(commands.ShowRestriction(restriction_id))
             match stored.reply:
-                case commands.RestrictionDetails(summary, other):
+                case commands.RestrictionDetails(summary, other) if serial is not None:
                     if (summary.owner, other) == (self.get_index(), restriction):
-                        return stored
+                        return replace(stored, serial=serial)
         return result
+
+    def read_own_serial(self, restriction_id: int, reason: str) -> _Steps[commands.Serial | None]:
+        """Return that restriction's serial, if this dispatcher has imposed it for `reason`.
+
+        It is no later restriction's, since only this session can give it this owner again.
+        """
+        entry = _get_first_entry((yield from self.find_restriction(restriction_id)))
+        if entry is None or (entry.summary.owner, entry.reason) != (self.get_index(), reason):
+            return None
+        return entry.serial
 
     def add_train_state(self, result: AreaResult, train: int) -> _Steps[AreaResult]:
         """Return `result` with the state of `train`, or with none if the area does not state it."""
-        result, reply = replace(result, train=None, is_train_confirmed=False), None
+        result = replace(result, train=None, is_train_confirmed=False)
         try:
-            # Replicas of 0.4.0 lack `ShowTrainHolding`, which only a recovered area needs.
-            if self.cluster.epoch == 0:
-                reply = (yield from self.send_once(commands.ShowTrainDetails(train))).reply
-            if self.cluster.epoch > 0:
-                reply = (yield from self.send_once(commands.ShowTrainHolding(train))).reply
+            reply = (yield from self.send_once(commands.ShowTrainHolding(train))).reply
         except (TimeoutError, VumaraError):
             self.has_failed = True
             return result
         match reply:
             case commands.TrainHolding(details, is_confirmed):
                 return replace(result, train=details.record, is_train_confirmed=is_confirmed)
-            case commands.FullTrainDetails():
-                return replace(result, train=reply.record, is_train_confirmed=True)
         return result
 
     def find_restriction(self, restriction_id: int) -> _Steps[AreaResult]:
@@ -254,8 +248,8 @@ class NetworkDispatcher:
         self._consoles: dict[int, _AreaConsole] = {}
         # By area, as of its last result.
         self._layout_digests: dict[int, bytes] = {}
-        # This dispatcher's newest order with each identifier, until that is lifted.
-        self._orders: dict[int, _OrderParts] = {}
+        # By area and identifier, those of the restrictions that it has imposed and not lifted.
+        self._serials: dict[tuple[int, int], commands.Serial] = {}
 
     def __enter__(self) -> Self:
         return self
@@ -317,7 +311,7 @@ class NetworkDispatcher:
         areas = range(len(self._keys))
         reason = self._create_reason(dict.fromkeys(areas, stop))
         results = self._stop_train_in_areas(restriction_id, stop, reason, areas, timeout_s)
-        self._record_order(restriction_id, reason, results)
+        self._record_serials(restriction_id, results)
         return TrainOrderResult(results, self._is_train_covered(results))
 
     def begin_removal(
@@ -352,51 +346,33 @@ class NetworkDispatcher:
                 is_holder = result.train is not None and bool(result.train.path)
                 minimum = AreaStatus.NOT_AUTHORIZED if is_holder else AreaStatus.APPLIED
                 results[area] = replace(result, status=max(result.status, minimum))
-        self._record_order(stop_id, reason, results)
+        self._record_serials(stop_id, results)
         return TrainOrderResult(results, self._is_train_covered(results))
 
     def lift_restriction(
         self, restriction_id: int, timeout_s: float = DEFAULT_TIMEOUT_S
     ) -> dict[int, AreaResult]:
-        """Lift the restriction in every area for which the dispatcher has keys, and that has it.
+        """Lift the newest order with that identifier that this object has imposed, by serials.
 
-        Areas can use one identifier for different orders. If this object has imposed one with it,
-        only that order is lifted. Otherwise all areas must answer, and the tags in their reasons
-        must show the restrictions as one order. Any other is `REFUSED`, and is the first entry
-        of its `reply`, with the serial for a `WithSerial`.
+        Any other may be another order, or a later one. It is `REFUSED`, and is the first entry of
+        its `reply`, with the serial for a `WithSerial`.
         """
         lift = commands.Lift(restriction_id)
         _check_commands([lift])
-        areas, called_ms = [area for area, keys in enumerate(self._keys) if keys], self._clock()
-        order, results = self._orders.get(restriction_id), {}
-        if order is None:
-            results = self._run_in_areas(
-                areas, lambda _, console: console.find_restriction(restriction_id), timeout_s
-            )
-            entries = {area: entry for area in areas if (entry := _get_first_entry(results[area]))}
-            if not entries:
-                return results
-            area, first = next(iter(entries.items()))
-            order = _OrderParts(first.summary.kind, first.reason, frozenset([area]))
-            is_one_order = all(order.contains(*each) for each in entries.items())
-            if not is_one_order or any(it.status > AreaStatus.APPLIED for it in results.values()):
-                return results | {
-                    area: replace(results[area], status=AreaStatus.REFUSED) for area in entries
-                }
-            areas = list(entries)
 
         def lift_in_area(area: int, console: _AreaConsole) -> _Steps[AreaResult]:
-            console.called_ms = called_ms
             stored = yield from console.find_restriction(restriction_id)
             if (entry := _get_first_entry(stored)) is None:
                 return stored
-            if not order.contains(area, entry):
+            if entry.serial != self._serials.get((area, restriction_id)):
                 return replace(stored, status=AreaStatus.REFUSED)
-            return (yield from console.send_once(lift))
+            return (yield from console.send_once(commands.WithSerial(entry.serial, lift)))
 
-        results |= self._run_in_areas(areas, lift_in_area, timeout_s)
-        if all(result.status <= AreaStatus.APPLIED for result in results.values()):
-            self._orders.pop(restriction_id, None)
+        areas = [area for area, keys in enumerate(self._keys) if keys]
+        results = self._run_in_areas(areas, lift_in_area, timeout_s)
+        for area, result in results.items():
+            if result.status <= AreaStatus.APPLIED:
+                self._serials.pop((area, restriction_id), None)
         return results
 
     def _impose_restrictions(
@@ -410,7 +386,7 @@ class NetworkDispatcher:
             timeout_s,
             any(isinstance(each, _STOPS) for each in restrictions.values()),
         )
-        self._record_order(restriction_id, reason, results)
+        self._record_serials(restriction_id, results)
         return results
 
     def _stop_train_in_areas(
@@ -437,17 +413,13 @@ class NetworkDispatcher:
         digest = compute_hash(b"vumara order tag", b"".join(parts))
         return f"[order {digest[:4].hex()}]" if len(parts) > 1 else ""
 
-    def _record_order(
-        self, restriction_id: int, reason: str, results: Mapping[int, AreaResult]
-    ) -> None:
-        reply_types = commands.Imposed | commands.PartlyImposed | commands.RestrictionDetails
-        kinds = {
-            area: result.reply.summary.kind
-            for area, result in results.items()
-            if isinstance(result.reply, reply_types)
-        }
-        if kinds:
-            self._orders[restriction_id] = _OrderParts(kinds[min(kinds)], reason, frozenset(kinds))
+    def _record_serials(self, restriction_id: int, results: Mapping[int, AreaResult]) -> None:
+        """Also forget another order with that identifier, in the areas that this one lacks."""
+        for area in set(range(len(self._keys))) - results.keys():
+            self._serials.pop((area, restriction_id), None)
+        for area, result in results.items():
+            if result.serial is not None:
+                self._serials[area, restriction_id] = result.serial
 
     def _is_train_confined(self, results: Mapping[int, AreaResult]) -> bool:
         paths = {

@@ -45,6 +45,7 @@ def check_stop(arguments):
             print(options, result.returncode, result.stdout, result.stderr)
             if not is_stopped or result.returncode != 0:
                 failures.append(f"stop {options} exits with {result.returncode}, {is_stopped=}")
+            apply_command(cluster, "list")
             apply_command(cluster, "lift", str(stop_id))
         require(not failures, "; ".join(failures))
 

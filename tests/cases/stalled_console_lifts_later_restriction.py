@@ -11,7 +11,6 @@ from clients_support import DeviceProxies
 from support import Cluster, require, run_case, wait_until
 
 TIMEOUT_S = 60
-MIN_AGE_S = 5
 
 
 def check_stall(cluster, stall_s, other_id, reused_id, is_control):
@@ -20,10 +19,9 @@ def check_stall(cluster, stall_s, other_id, reused_id, is_control):
 
     for identifier in (other_id, reused_id):
         assert run_dispatch("stop", "B1", f"--id={identifier}").returncode == 0
-    # Rule 24 knows the time of a stalled call only to within 3 s.
-    time.sleep(MIN_AGE_S)
     with DeviceProxies(cluster) as proxies, ThreadPoolExecutor() as executor:
         shutil.copytree(cluster.directory / "devices", proxies.directory / "devices")
+        shutil.copy(cluster.directory / "shown-serials.json", proxies.directory)
         if not is_control:
             proxies.hold_traffic()
         delayed = executor.submit(

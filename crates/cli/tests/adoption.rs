@@ -296,7 +296,9 @@ fn running_programs_continue_after_3_replicas_are_replaced_at_other_addresses() 
     let answer = reader.resume_command(TIMEOUT).unwrap().unwrap();
     assert!(matches!(answer.reply, CommandReply::Train { .. }));
 
+    console.run_line("dispatch --timeout-s 60 list", 0);
     console.run_line(&format!("dispatch --timeout-s 60 lift {}", HOLD_ID.0), 4);
+    (sender.send_command(&Command::ShowRestriction { id: HOLD_ID }, TIMEOUT)).unwrap();
     let answer = sender.send_command(&Command::Lift { id: HOLD_ID }, TIMEOUT);
     assert_eq!(answer.unwrap().reply, CommandReply::Applied);
     wait_for_permission(&mut train);

@@ -345,7 +345,7 @@ fn second_dispatcher_gets_the_serial_and_the_audit_log_follows_it() {
         commands,
         [
             "impose",
-            "permit_passage",
+            "with_serial",
             "with_serial",
             "yield",
             "withdraw_yield",
@@ -355,35 +355,50 @@ fn second_dispatcher_gets_the_serial_and_the_audit_log_follows_it() {
 }
 
 #[test]
-fn command_without_a_serial_directly_follows_that_of_another_client() {
-    let railway = Railway::start();
-    let mut clients = [0, 1].map(|index| railway.connect_dispatcher(index));
-    let mut send_command = |index: usize, command| {
-        clients[index]
-            .send_command(&command, TIMEOUT)
-            .unwrap()
-            .reply
-    };
+fn command_without_a_serial_applies_only_to_what_the_console_has_shown() {
+    let mut railway = Railway::start();
     let (train, id) = (TrainId(0), RestrictionId(7));
-    for command in [
-        Command::BeginRemoval { train },
-        Command::ReinstateTrain { train },
-    ] {
-        send_command(0, command.clone());
-        assert_eq!(send_command(1, command), CommandReply::Applied);
-    }
-    let restriction = Restriction::StopAll;
-    let stop = Command::Impose { id, restriction };
-    send_command(0, stop.clone());
-    let reply = send_command(1, Command::Lift { id });
-    assert!(
-        matches!(reply, CommandReply::AwaitingConfirmation { .. }),
-        "{reply:?}"
-    );
+    let send_commands = |railway: &Railway, index, commands: &[Command]| {
+        let mut client = railway.connect_dispatcher(index);
+        for command in commands {
+            let reply = client.send_command(command, TIMEOUT).unwrap().reply;
+            assert!(!matches!(reply, CommandReply::Refused(_)), "{reply:?}");
+        }
+    };
+    let restriction = Restriction::Closure {
+        blocks: vec![BlockId(2)],
+    };
+    let closure = Command::Impose { id, restriction };
+    let passage = "permit-passage 0 --speed-kmh 20 --closure 7 B2";
+    let assert_refusals = |railway: &mut Railway, serial: &str| {
+        for command in ["lift 7", passage] {
+            let output = railway.run_dispatch(command, REFUSED);
+            assert_contains(
+                &output,
+                "this console has not shown the current restriction",
+            );
+            assert_contains(&extract_hint(&output), &format!("7 --serial {serial}"));
+        }
+    };
+    send_commands(&railway, 0, std::slice::from_ref(&closure));
+    assert_refusals(&mut railway, "0.0");
+    railway.run_dispatch("list", APPLIED);
+    railway.run_dispatch(passage, AWAITING_CONFIRMATION);
+
+    let lift = Command::Lift { id }.with_serial("0.0".parse().unwrap());
+    send_commands(&railway, 0, &[lift, closure]);
+    assert_refusals(&mut railway, "0.1");
+    railway.run_dispatch("show-restriction 7", APPLIED);
+    railway.run_dispatch("lift 7", APPLIED);
     for _ in 0..3 {
-        assert_eq!(send_command(0, Command::Lift { id }), CommandReply::Applied);
-        send_command(0, stop.clone());
+        railway.run_dispatch("stop-all --id 7", APPLIED);
+        railway.run_dispatch("lift 7", APPLIED);
     }
+
+    (0..2).for_each(|index| send_commands(&railway, index, &[Command::BeginRemoval { train }]));
+    railway.run_dispatch("reinstate 0", REFUSED);
+    railway.run_dispatch("show-train 0", APPLIED);
+    railway.run_dispatch("reinstate 0", AWAITING_CONFIRMATION);
 }
 
 #[test]

@@ -40,7 +40,7 @@ pub enum Action {
         /// The restrictions' identifiers
         #[arg(value_name = "ID", required = true)]
         ids: Vec<u32>,
-        /// Lift them only if they have these serials: one per ID, or for a single ID one per area, separated by commas
+        /// Lift them only if they have these serials: one per ID, or for a single ID one per area, separated by commas [default: those that this console has last shown]
         #[arg(long = "serial", value_name = "SERIAL", value_delimiter = ',')]
         serials: Vec<AreaSerial>,
     },
@@ -62,7 +62,7 @@ pub enum Action {
         /// The closure that the train may enter
         #[arg(long, value_name = "ID")]
         closure: Option<u32>,
-        /// Act only if the closure has this serial
+        /// Act only if the closure has this serial [default: the one that this console has last shown]
         #[arg(long, requires = "closure")]
         serial: Option<AreaSerial>,
         /// The train that holds the blocks now. Each is reserved for TRAIN when it is released
@@ -180,7 +180,7 @@ pub struct TrainArgument {
 pub struct RemovalArguments {
     #[command(flatten)]
     pub train: TrainArgument,
-    /// Act only if the removal has this serial
+    /// Act only if the removal has this serial [default: the one that this console has last shown]
     #[arg(long)]
     pub serial: Option<AreaSerial>,
 }
@@ -283,6 +283,16 @@ impl Action {
             Self::CompleteRemoval(removal) | Self::Reinstate(removal) => removal.serial.as_slice(),
             _ => &[],
         }
+    }
+
+    pub fn can_name_serial(&self) -> bool {
+        matches!(
+            self,
+            Self::Lift { .. }
+                | Self::PermitPassage { .. }
+                | Self::CompleteRemoval(_)
+                | Self::Reinstate(_)
+        )
     }
 
     /// Whether the reply can name blocks that the arguments do not.

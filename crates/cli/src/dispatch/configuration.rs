@@ -1,5 +1,6 @@
 //! Brings a console's files up to the configuration that the replicas execute, published or not.
 
+use std::mem;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -9,6 +10,7 @@ use vumara_layout::{Layout, LayoutChange, Succession};
 use vumara_protocol::{AnswerCertificate, DeviceClass};
 
 use super::action::{Action, DeviceArgument};
+use super::shown_serials::ShownSerials;
 use crate::console::{Console, is_complete};
 use crate::diagnostic::DeferredWarnings;
 
@@ -23,6 +25,8 @@ pub struct KnownConfiguration {
     /// Whether [`Self::update_links`] has succeeded.
     has_all_links: bool,
     layout: Option<Arc<Layout>>,
+    /// Those from before the first command, if the action can name a serial.
+    pub shown_serials: ShownSerials,
     warnings: DeferredWarnings,
 }
 
@@ -57,6 +61,10 @@ impl KnownConfiguration {
             unpublished_link: None,
             unpublished_difference: None,
             has_all_links: false,
+            shown_serials: match action.can_name_serial() {
+                true => ShownSerials::load(&config),
+                false => ShownSerials::default(),
+            },
             config,
             warnings,
         })
@@ -67,7 +75,9 @@ impl KnownConfiguration {
         let Some(config) = console.later_config.take() else {
             return Ok(false);
         };
+        let shown_serials = mem::take(&mut self.shown_serials);
         *self = Self::load(config.initial().clone(), action)?;
+        self.shown_serials = shown_serials;
         Ok(true)
     }
 

@@ -3,7 +3,7 @@
 use std::mem;
 
 use anyhow::Result;
-use vumara_authority::Command;
+use vumara_authority::{Command, CommandReply};
 use vumara_protocol::AnswerCertificate;
 
 use super::action::{Action, Plan};
@@ -13,6 +13,7 @@ use super::order::Progress;
 use super::output::{Report, states_lifetime};
 use super::serials::{SerialObject, Serials};
 use super::session::{Exchange, Session};
+use super::shown_serials::{ShownSerials, store_shown_serials};
 use crate::console::Status;
 
 /// What a plan has achieved.
@@ -95,6 +96,31 @@ impl Execution {
             .collect()
     }
 
+    /// Saves the serials that the output has with a description of their objects.
+    pub fn save_shown_serials(&self, known: &KnownConfiguration, action: &Action) {
+        let mut serials = match action.can_name_serial() || matches!(action, Action::ListProposals)
+        {
+            true => Serials::new(),
+            false => self.serials.clone(),
+        };
+        for exchange in &self.exchanges {
+            match (&exchange.command, &exchange.reply) {
+                (_, CommandReply::RestrictionDetails { entries, .. }) => serials.extend(
+                    (entries.iter())
+                        .map(|it| (SerialObject::Restriction(it.summary.id), it.serial)),
+                ),
+                (&Command::ShowTrainDetails { train }, CommandReply::TrainDetails(details)) => {
+                    let object = SerialObject::Removal(train);
+                    serials.extend(details.removal_serial.map(|serial| (object, serial)));
+                }
+                _ => {}
+            }
+        }
+        if !serials.is_empty() {
+            _ = store_shown_serials(known.get_config(), &serials);
+        }
+    }
+
     /// Saves the links that the console has missed, and those that saved certificates need.
     pub fn save_links(
         &self,
@@ -123,9 +149,8 @@ fn execute_plan(
             order.impose_stop(session, progress, known, &area.selection)
         }
         (Plan::Impose(order), _) => order.impose(session, progress, known, action.to_selection()),
-        (Plan::Send(commands), _) => {
-            (commands.iter().cloned()).try_for_each(|command| send_with_details(session, command))
-        }
+        (Plan::Send(commands), _) => (commands.iter().cloned())
+            .try_for_each(|command| send_with_details(session, command, &known.shown_serials)),
         (Plan::List(first_query), _) => (session.read_pages(first_query))
             .and_then(|()| session.read_proposal_serials())
             .map_err(Into::into),
@@ -145,10 +170,27 @@ fn execute_plan(
     Ok(())
 }
 
-/// Sends `command` after the queries that its output needs.
-fn send_with_details(session: &mut Session, command: Command) -> Result<()> {
+/// Sends `command` with the queries that its output needs. One that omits the serial of its object
+/// gets it from `shown_serials`.
+fn send_with_details(
+    session: &mut Session,
+    command: Command,
+    shown_serials: &ShownSerials,
+) -> Result<()> {
     if let Some(object) = SerialObject::from_command(&command) {
-        session.read_serial(object)?;
+        let restriction = session.read_serial(object)?;
+        if command.split_serial().1.is_none() {
+            let serial = shown_serials.select_serial(object, restriction);
+            return Ok(session.send_with_serial(command, serial)?);
+        }
+    }
+    if let Command::BeginRemoval { train } = command {
+        session.send_command(command)?;
+        if *session.get_last_reply() == CommandReply::Applied {
+            // Without the serial, the output is still right.
+            _ = session.read_serial(SerialObject::Removal(train));
+        }
+        return Ok(());
     }
     if let Command::ShowRestriction { id } = command
         && let Some(details) = session.read_restriction_details(id)?

@@ -3,9 +3,8 @@
 //! # Ages and older layouts
 //!
 //! A confirmation window ends within `confirmation_window_ms` (rule 19), and starts when the console
-//! connects. A command whose session took over 7 s to open must be repeated. Without `--serial`, a
-//! command is also refused within about 3 s of an identifier's reuse. The console asks for a serial
-//! after the order is in effect, and omits it if that query gets no reply.
+//! connects. A command whose session took over 7 s to open must be repeated. The console asks
+//! for a serial after the order is in effect, and omits it if that query gets no reply.
 //!
 //! Names mean the live blocks of the layout that the replicas execute, also before its link is
 //! published. The console downloads what it lacks, and saves it in `changes.bin` if it can. A
@@ -60,6 +59,7 @@ mod output;
 mod selection;
 mod serials;
 mod session;
+mod shown_serials;
 mod switches;
 
 pub use self::order::RANDOM_IDS;
@@ -137,6 +137,7 @@ pub fn run(mut arguments: Arguments) -> Result<ExitCode> {
         print_diagnostic!("{UNKNOWN_RESULT_ADVICE}");
     }
     arguments.save_certificates(certificate_file, &execution.list_certificates())?;
+    execution.save_shown_serials(&known, action);
     execution.save_links(&mut session, &mut known, arguments.certificate.is_some());
     Ok(status.to_exit_code())
 }

@@ -171,16 +171,12 @@ impl Report<'_> {
                     .is_none()
                     .then(|| format!("Already imposed: {command}.")),
             ),
-            CommandReply::Refused(reason) => {
-                let mut lines = vec![format!("Refused: {command}: {reason}.")];
-                if let CommandRefusal::UnknownRestriction
+            CommandReply::Refused(
+                CommandRefusal::UnknownRestriction
                 | CommandRefusal::UnknownClosure
-                | CommandRefusal::NoRemoval = reason
-                {
-                    lines.extend(self.suggest_serial(&exchange.command).into_iter().flatten());
-                }
-                lines
-            }
+                | CommandRefusal::NoRemoval,
+            ) if let Some(lines) = self.describe_other_serial(&exchange.command) => lines.into(),
+            CommandReply::Refused(reason) => vec![format!("Refused: {command}: {reason}.")],
             CommandReply::AwaitingConfirmation { expires_at_ms } => {
                 let batch_time_ms = exchange.certificate.answer.batch_time_ms;
                 let remaining_s = expires_at_ms.saturating_sub(batch_time_ms) / 1000;
@@ -219,6 +215,15 @@ impl Report<'_> {
                 vec![
                     format!("Applied: {command}."),
                     "The clamp ends if the switch is detected in another position: check `show-switches`.".to_owned(),
+                ]
+            }
+            CommandReply::Applied
+                if let Command::BeginRemoval { train } = exchange.command
+                    && let Some(serial) = self.serials.get(&SerialObject::Removal(train)) =>
+            {
+                vec![
+                    format!("Applied: {command}."),
+                    format!("The removal has serial {serial}."),
                 ]
             }
             CommandReply::Applied => vec![format!("Applied: {command}.")],
@@ -324,7 +329,8 @@ impl Report<'_> {
     }
 
     /// Tells how to repeat a refused `command` for the object that now has its identifier.
-    fn suggest_serial(&self, command: &Command) -> Option<[String; 2]> {
+    fn describe_other_serial(&self, command: &Command) -> Option<[String; 3]> {
+        let refused = self.describe_command(command);
         let (command, sent_serial) = command.split_serial();
         let object = SerialObject::from_command(command)?;
         let serial = (self.serials.get(&object)).filter(|&&serial| Some(serial) != sent_serial)?;
@@ -334,6 +340,12 @@ impl Report<'_> {
         };
         let query = self.describe_command(&query);
         Some([
+            match sent_serial {
+                Some(_) => format!("Refused: {refused}: that {noun} no longer exists."),
+                None => {
+                    format!("Refused: {refused}: this console has not shown the current {noun}.")
+                }
+            },
             format!(
                 "The current {noun} has serial {serial}. If `{query}` shows the one that you mean, run:"
             ),

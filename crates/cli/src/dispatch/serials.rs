@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 
+use serde::{Deserialize, Serialize};
 use vumara_authority::{Command, CommandReply, RestrictionDetails, RestrictionId, Serial, TrainId};
 use vumara_client::ClientError;
 
@@ -39,7 +40,8 @@ impl FromStr for AreaSerial {
 }
 
 /// What has a serial.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum SerialObject {
     Restriction(RestrictionId),
     Removal(TrainId),
@@ -60,19 +62,21 @@ impl SerialObject {
 }
 
 impl Session {
-    /// Adds the serial of `object` to `serials`, if it exists.
-    pub fn read_serial(&mut self, object: SerialObject) -> Result<(), ClientError> {
-        match object {
-            SerialObject::Restriction(id) => _ = self.read_restriction_details(id)?,
-            SerialObject::Removal(train) => {
-                if let CommandReply::TrainDetails(details) =
-                    self.send_query(&Command::ShowTrainDetails { train })?
-                {
-                    (self.serials).extend(details.removal_serial.map(|serial| (object, serial)));
-                }
-            }
+    /// Adds the serial of `object` to `serials`, if it exists. Returns it if it is a restriction.
+    pub fn read_serial(
+        &mut self,
+        object: SerialObject,
+    ) -> Result<Option<RestrictionDetails>, ClientError> {
+        let train = match object {
+            SerialObject::Restriction(id) => return self.read_restriction_details(id),
+            SerialObject::Removal(train) => train,
+        };
+        if let CommandReply::TrainDetails(details) =
+            self.send_query(&Command::ShowTrainDetails { train })?
+        {
+            (self.serials).extend(details.removal_serial.map(|serial| (object, serial)));
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Returns the restriction `id`, and adds its serial to `serials`.
@@ -104,7 +108,7 @@ impl Session {
             return Ok(());
         }
         self.exchanges.clear();
-        (objects.into_iter()).try_for_each(|object| self.read_serial(object))?;
+        (objects.into_iter()).try_for_each(|object| self.read_serial(object).map(drop))?;
         self.read_pages(&Command::ListProposals { first_index: 0 })
     }
 

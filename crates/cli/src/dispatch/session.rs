@@ -1,6 +1,6 @@
 //! Sends commands, and keeps their certified replies.
 
-use vumara_authority::{BlockId, Command, CommandReply, RestrictionSummary};
+use vumara_authority::{BlockId, Command, CommandReply, RestrictionSummary, Serial};
 use vumara_client::{Certified, ClientError};
 use vumara_protocol::AnswerCertificate;
 
@@ -48,6 +48,18 @@ impl Session {
 
     pub fn send_command(&mut self, command: Command) -> Result<(), ClientError> {
         let answer = (self.console.client).send_command(&command, self.console.timeout)?;
+        self.add_exchange(command, answer);
+        Ok(())
+    }
+
+    /// Sends `command` with `serial`. Its exchange has `command` as the dispatcher has given it.
+    pub fn send_with_serial(
+        &mut self,
+        command: Command,
+        serial: Serial,
+    ) -> Result<(), ClientError> {
+        let wrapped = command.clone().with_serial(serial);
+        let answer = (self.console.client).send_command(&wrapped, self.console.timeout)?;
         self.add_exchange(command, answer);
         Ok(())
     }

@@ -366,6 +366,7 @@ impl AreaConsole<'_, '_> {
             .extend(ids.map(|&id| (id, find_serial(id))));
         report.certificates.extend(execution.list_certificates());
         let saves_certificates = arguments.certificate.is_some();
+        execution.save_shown_serials(self.known, action);
         execution.save_links(self.session, self.known, saves_certificates);
     }
 }

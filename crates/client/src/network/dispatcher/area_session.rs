@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vumara_authority::{
     Command, CommandRefusal, CommandReply, DispatcherId, Restriction, RestrictionDetails,
-    RestrictionId, TrainDetails, TrainId,
+    RestrictionId, Serial, TrainDetails, TrainId,
 };
 use vumara_protocol::{DeviceClass, DeviceId};
 
@@ -54,6 +54,8 @@ pub struct AreaResult {
     pub train: Option<TrainDetails>,
     /// Whether `train` is present, and no recovery may have restored a path that it has left.
     pub is_train_confirmed: bool,
+    /// For a restriction that is imposed, its serial, if the area has stated it.
+    pub serial: Option<Serial>,
     /// That of the area's newest known configuration, if it had a session.
     pub(super) layout_digest: Option<[u8; 32]>,
 }
@@ -66,6 +68,7 @@ impl AreaResult {
             error,
             train: None,
             is_train_confirmed: false,
+            serial: None,
             layout_digest: None,
         }
     }
@@ -146,13 +149,38 @@ impl<'a> AreaSession<'a> {
             restriction: restriction.clone(),
             reason: reason.to_owned(),
         })?;
-        if result.get_reply() != Some(&CommandReply::Refused(CommandRefusal::IdentifierInUse)) {
-            return Ok(result);
-        }
-        let stored = self.send_query(&Command::ShowRestriction { id })?;
-        let is_repetition = matches!(stored.get_reply(), Some(CommandReply::Restriction { summary, restriction: other })
-            if Some(summary.owner) == self.dispatcher && other == restriction);
-        Ok(if is_repetition { stored } else { result })
+        Ok(match result.get_reply() {
+            Some(CommandReply::Imposed(_) | CommandReply::PartlyImposed { .. }) => AreaResult {
+                serial: self.read_own_serial(id, reason).unwrap_or_default(),
+                ..result
+            },
+            Some(CommandReply::Refused(CommandRefusal::IdentifierInUse)) => {
+                let serial = self.read_own_serial(id, reason)?;
+                let stored = self.send_query(&Command::ShowRestriction { id })?;
+                let is_repetition = serial.is_some()
+                    && matches!(stored.get_reply(), Some(CommandReply::Restriction { summary, restriction: other })
+                        if Some(summary.owner) == self.dispatcher && other == restriction);
+                match is_repetition {
+                    true => AreaResult { serial, ..stored },
+                    false => result,
+                }
+            }
+            _ => result,
+        })
+    }
+
+    /// Returns the serial of the restriction `id`, if this dispatcher has imposed it for `reason`.
+    /// It is no later restriction's, since only this session can give `id` this owner again.
+    fn read_own_serial(
+        &mut self,
+        id: RestrictionId,
+        reason: &str,
+    ) -> Result<Option<Serial>, ClientError> {
+        let stored = self.find_restriction(id)?;
+        let is_own = |it: &&RestrictionDetails| {
+            Some(it.summary.owner) == self.dispatcher && it.reason == reason
+        };
+        Ok(stored.get_first_entry().filter(is_own).map(|it| it.serial))
     }
 
     /// The query follows the stop, from which on the train gets no further block here.
@@ -168,6 +196,9 @@ impl<'a> AreaSession<'a> {
 
     /// Returns `result` with the state of `train`, if the area states it.
     pub(super) fn add_train_state(&mut self, result: AreaResult, train: TrainId) -> AreaResult {
+        if self.has_failed {
+            return result;
+        }
         let holding = self.client.read_train_holding(train, self.timeout);
         self.has_failed |= holding.is_err();
         let (train, is_confirmed) = holding.ok().flatten().unzip();

@@ -10,14 +10,12 @@ use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
 use vumara_authority::{
-    BlockId, Command, CommandReply, Restriction, RestrictionDetails, RestrictionId,
-    RestrictionKind, TrainId, TrainStatus,
+    BlockId, Command, Restriction, RestrictionId, Serial, TrainId, TrainStatus,
 };
 use vumara_layout::{AreaId, NetworkBlock};
 
 use self::area_session::AreaSession;
 pub use self::area_session::{AreaResult, AreaStatus};
-use self::order_tag::has_order_tag;
 pub use self::order_tag::{append_order_tag, is_same_order};
 use super::location::{Holding, is_train_confined};
 use super::{NetworkKeys, NetworkServiceConfig};
@@ -59,23 +57,6 @@ impl Call {
     }
 }
 
-/// What identifies the parts of an order.
-#[derive(Clone)]
-struct OrderParts {
-    kind: RestrictionKind,
-    reason: String,
-    /// Those that are known to have a part. In another, only a tag in `reason` proves one.
-    areas: BTreeSet<AreaId>,
-}
-
-impl OrderParts {
-    fn contains(&self, area: AreaId, entry: &RestrictionDetails) -> bool {
-        entry.summary.kind == self.kind
-            && (self.areas.contains(&area)
-                || (entry.reason == self.reason && has_order_tag(&self.reason)))
-    }
-}
-
 /// One dispatcher, with a session in each area that an order has addressed.
 ///
 /// A call serves each area on its own thread, so an unreachable one delays only the call's return.
@@ -89,8 +70,8 @@ pub struct NetworkDispatcherClient {
     keys: NetworkKeys,
     /// By area.
     clients: Vec<Option<DispatcherClient>>,
-    /// This client's newest order with each identifier, until that is lifted.
-    orders: BTreeMap<RestrictionId, OrderParts>,
+    /// Those of the restrictions that this client has imposed, until it has lifted them.
+    serials: BTreeMap<(AreaId, RestrictionId), Serial>,
 }
 
 impl NetworkDispatcherClient {
@@ -100,7 +81,7 @@ impl NetworkDispatcherClient {
             clients: config.services.iter().map(|_| None).collect(),
             config: config.clone(),
             keys,
-            orders: BTreeMap::new(),
+            serials: BTreeMap::new(),
         }
     }
 
@@ -158,7 +139,7 @@ impl NetworkDispatcherClient {
         let areas = self.run_in_areas(self.config.network.area_ids(), call, |_, session| {
             session.stop_train(id, train, &reason)
         });
-        self.summarize_train_order(id, reason, areas)
+        self.summarize_train_order(id, areas)
     }
 
     /// Begins the removal of `train` wherever this dispatcher has full authority. As a guest it
@@ -197,49 +178,35 @@ impl NetworkDispatcherClient {
             let skipped = Vec::from_iter(skipped.map(|it| *it.0));
             areas.extend(self.run_in_areas(skipped, call, stop_as_guest));
         }
-        self.summarize_train_order(stop_id, reason, areas)
+        self.summarize_train_order(stop_id, areas)
     }
 
-    /// Lifts the restriction `id` in every area for which this dispatcher has keys, and that has it.
+    /// Lifts the newest order with `id` that this client has imposed, by its serials.
     ///
-    /// Areas can use one identifier for different orders. If this client has imposed one with `id`,
-    /// only that order is lifted. Otherwise all areas must answer, and their restrictions must be
-    /// [parts of one order](is_same_order). Any other is [`AreaStatus::Refused`], and is the
-    /// first entry of its `answer`, with the serial for a [`Command::WithSerial`].
+    /// Any other restriction with `id` may be another order, or a later one. It is
+    /// [`AreaStatus::Refused`], and is the first entry of its `answer`, with the serial for a
+    /// [`Command::WithSerial`].
     pub fn lift_restriction(&mut self, id: RestrictionId, timeout: Duration) -> AreaResults {
         let call = Call::start(timeout, false);
-        let (mut areas, mut results) = (Vec::from_iter(self.keys.keys().copied()), BTreeMap::new());
-        let mut order = self.orders.get(&id).cloned();
-        if order.is_none() {
-            results = self.run_in_areas(areas.clone(), call, |_, it| it.find_restriction(id));
-            let entries = Vec::from_iter(results.values().filter_map(AreaResult::get_first_entry));
-            if entries.windows(2).any(|it| !is_same_order(it[0], it[1]))
-                || results.values().any(|it| it.status > AreaStatus::Applied)
-            {
-                for result in (results.values_mut()).filter(|it| it.status == AreaStatus::Applied) {
-                    result.status = AreaStatus::Refused;
-                }
-                return results;
-            }
-            areas.retain(|area| results[area].status == AreaStatus::Applied);
-            order = entries.first().map(|it| OrderParts {
-                kind: it.summary.kind,
-                reason: it.reason.clone(),
-                areas: areas.iter().copied().collect(),
-            });
-        }
-        results.extend(self.run_in_areas(areas, call, |area, session| {
+        let (areas, serials) = (
+            Vec::from_iter(self.keys.keys().copied()),
+            self.serials.clone(),
+        );
+        let results = self.run_in_areas(areas, call, |area, session| {
             let stored = session.find_restriction(id)?;
             match stored.get_first_entry() {
-                Some(entry) if order.as_ref().is_some_and(|it| it.contains(area, entry)) => {
-                    session.send_command(&Command::Lift { id })
+                Some(entry) if serials.get(&(area, id)) == Some(&entry.serial) => {
+                    session.send_command(&Command::Lift { id }.with_serial(entry.serial))
                 }
                 Some(_) => Ok(stored.with_status(AreaStatus::Refused)),
                 None => Ok(stored),
             }
-        }));
-        if results.values().all(|it| it.status <= AreaStatus::Applied) {
-            self.orders.remove(&id);
+        });
+        for (&area, _) in results
+            .iter()
+            .filter(|it| it.1.status <= AreaStatus::Applied)
+        {
+            self.serials.remove(&(area, id));
         }
         results
     }
@@ -255,7 +222,7 @@ impl NetworkDispatcherClient {
         let results = self.run_in_areas(restrictions.keys().copied(), call, |area, session| {
             session.impose(id, &restrictions[&area], &reason)
         });
-        self.record_order(id, reason, &results);
+        self.record_serials(id, &results);
         results
     }
 
@@ -282,26 +249,11 @@ impl NetworkDispatcherClient {
         )
     }
 
-    fn record_order(&mut self, id: RestrictionId, reason: String, results: &AreaResults) {
-        let kinds = BTreeMap::from_iter(results.iter().filter_map(|(&area, result)| {
-            match result.get_reply()? {
-                CommandReply::Imposed(summary)
-                | CommandReply::PartlyImposed { summary, .. }
-                | CommandReply::Restriction { summary, .. } => Some((area, summary.kind)),
-                _ => None,
-            }
-        }));
-        if let Some(&kind) = kinds.values().next() {
-            let areas = kinds.into_keys().collect();
-            self.orders.insert(
-                id,
-                OrderParts {
-                    kind,
-                    reason,
-                    areas,
-                },
-            );
-        }
+    /// Also forgets another order with `id`, in the areas that this one lacks.
+    fn record_serials(&mut self, id: RestrictionId, results: &AreaResults) {
+        (self.serials).retain(|(area, other), _| *other != id || results.contains_key(area));
+        let serials = (results.iter()).filter_map(|(&area, it)| Some(((area, id), it.serial?)));
+        self.serials.extend(serials);
     }
 
     /// A newer layout than the one in `config` may have further borders.
@@ -322,13 +274,8 @@ impl NetworkDispatcherClient {
         is_train_confined(&Vec::from_iter(holdings))
     }
 
-    fn summarize_train_order(
-        &mut self,
-        id: RestrictionId,
-        reason: String,
-        areas: AreaResults,
-    ) -> TrainOrderResult {
-        self.record_order(id, reason, &areas);
+    fn summarize_train_order(&mut self, id: RestrictionId, areas: AreaResults) -> TrainOrderResult {
+        self.record_serials(id, &areas);
         let (network, is_applied) = (&self.config.network, |it: &AreaResult| {
             it.status == AreaStatus::Applied
         });
