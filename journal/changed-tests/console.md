@@ -18,3 +18,14 @@ The clients [no longer wait for a height](../serials.md#removing-the-wait-from-t
 | `running_programs_continue_after_3_replicas_are_replaced_at_other_addresses` | Two dispatchers with the old epoch's files lifted the recovery's stop unseen | Each queries it first. |
 | `console_hides_partly_imposed.py` | Its clean-up lifted another console's stop unseen | It runs `list` first. |
 | The simulator's network console | Took the first refusal of a lift for its success | Repeats it until more refusals than dispatchers. |
+
+## Orders for several areas, and the control room
+
+| Test | Old form | New form |
+|---|---|---|
+| `lift_ends_no_other_order_with_its_identifier` | The same `stop-all --id 8` with each `--area` was two orders | That is now one order, so the two have different reasons. |
+| `tag_depends_on_the_order_and_never_makes_a_reason_too_long` | A long reason lost its tag | It keeps it: `long_reason_keeps_its_tag` and `reason_keeps_its_text_and_areas` |
+| `test_a_train_outside_the_live_areas_is_unknown_while_an_area_is_not_live`, `test_shows_a_dead_area_as_dead_and_keeps_the_other_live` | Identifiers that no area had seen counted as unknown trains | They do not. Their panels still say unknown. |
+| `test_a_stop_in_several_areas_takes_one_row` | No warning for the stop that one area lacks | It has one, and comes first. |
+| `test_a_network_shows_the_switch_beyond_a_border` | Compared whole link flags | Compares the switches' bits, since a link now also has one for a permission |
+| `test_shows_the_queue_for_a_block` | Closed the block again before it read the panel | Afterwards, since the panel now names that closure at once |

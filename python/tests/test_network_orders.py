@@ -113,3 +113,9 @@ def test_lift_ends_only_the_serials_that_its_dispatcher_has_imposed(tmp_path, re
         AreaStatus.REFUSED,
     ]
     assert list(restrictions) == [bytes(16)]
+
+
+def test_tag_equals_that_of_the_rust_client(tmp_path, restrictions):
+    with create_dispatcher(load_two_areas(tmp_path)) as dispatcher:
+        dispatcher.stop_all(ORDER_ID)
+    assert [entry.reason for entry in restrictions.values()] == ["[areas 0x3] [order c8e7c82e]"] * 2

@@ -4,6 +4,7 @@ import contextlib
 import enum
 import resource
 import selectors
+import struct
 import time
 from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
@@ -309,7 +310,7 @@ class NetworkDispatcher:
         stop = commands.StopTrain(train)
         _check_commands([commands.Impose(restriction_id, stop)])
         areas = range(len(self._keys))
-        reason = self._create_reason(dict.fromkeys(areas, stop))
+        reason = self._create_reason(restriction_id, dict.fromkeys(areas, stop))
         results = self._stop_train_in_areas(restriction_id, stop, reason, areas, timeout_s)
         self._record_serials(restriction_id, results)
         return TrainOrderResult(results, self._is_train_covered(results))
@@ -323,7 +324,7 @@ class NetworkDispatcher:
         """
         stop = commands.StopTrain(train)
         _check_commands([commands.Impose(stop_id, stop)])
-        reason = self._create_reason(dict.fromkeys(range(len(self._keys)), stop))
+        reason = self._create_reason(stop_id, dict.fromkeys(range(len(self._keys)), stop))
 
         def remove_in_area(_: int, console: _AreaConsole) -> _Steps[AreaResult]:
             result = yield from console.send_once(commands.BeginRemoval(train))
@@ -379,7 +380,7 @@ class NetworkDispatcher:
         self, restriction_id: int, restrictions: Mapping[int, Restriction], timeout_s: float
     ) -> dict[int, AreaResult]:
         _check_commands(commands.Impose(restriction_id, each) for each in restrictions.values())
-        reason = self._create_reason(restrictions)
+        reason = self._create_reason(restriction_id, restrictions)
         results = self._run_in_areas(
             restrictions,
             lambda area, console: console.impose(restriction_id, restrictions[area], reason),
@@ -403,15 +404,16 @@ class NetworkDispatcher:
 
         return self._run_in_areas(areas, stop_in_area, timeout_s, True)
 
-    def _create_reason(self, restrictions: Mapping[int, Restriction]) -> str:
-        """Return the tag of an order for several areas, which a repetition gets too, or no text."""
-        parts = sorted(
-            entry.cluster.cluster_id + encode_value(Restriction, restrictions[area])
-            for area, entry in enumerate(self.network.areas)
-            if area in restrictions
+    def _create_reason(self, restriction_id: int, restrictions: Mapping[int, Restriction]) -> str:
+        """Return the tag of an order for several areas, as the Rust client does, or no text."""
+        areas = [area for area in range(len(self._keys)) if area in restrictions]
+        description = struct.pack("<II", restriction_id, len(areas)) + b"".join(
+            struct.pack("<I", area) + encode_value(Restriction, restrictions[area])
+            for area in areas
         )
-        digest = compute_hash(b"vumara order tag", b"".join(parts))
-        return f"[order {digest[:4].hex()}]" if len(parts) > 1 else ""
+        digest = compute_hash(b"vumara order tag", description)
+        mask = sum(1 << area for area in areas)
+        return f"[areas {mask:#x}] [order {digest[:4].hex()}]" if len(areas) > 1 else ""
 
     def _record_serials(self, restriction_id: int, results: Mapping[int, AreaResult]) -> None:
         """Also forget another order with that identifier, in the areas that this one lacks."""

@@ -36,6 +36,7 @@ with_long_lifetimes = pytest.mark.parametrize(
 )
 SMALL_SCREEN = {"width": 1280, "height": 720}
 RUNNING_PATH = [0, 2, 4, 6, 8, 10]
+AUTHORITY_COLOR = [0x35, 0xC4, 0x6F]
 CLOSURE_COLOR = [0x1F, 0x62, 0xD6]
 COUNT_PIXELS = """color => {
     const canvas = document.getElementById("map");

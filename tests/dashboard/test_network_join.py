@@ -133,7 +133,7 @@ def test_a_train_outside_the_live_areas_is_unknown_while_an_area_is_not_live(eas
     expect(page.locator("#selection")).to_contain_text("Not registered")
     east.observer.bodies.clear()
     expect(page.locator("#selection")).to_contain_text("UnknownIt holds nothing in the live areas")
-    expect(page.locator("#counts")).to_contain_text("2 unknown")
+    expect(page.locator("#counts")).not_to_contain_text("unknown")
 
 
 def test_an_area_is_dead_only_if_its_replicas_show_that(east, page):
@@ -219,15 +219,15 @@ def test_a_stop_in_several_areas_takes_one_row(west, east, page):
     stop = {"kind": "stop_train", "id": 5, "train": 0, "owner": 0}
     west.set_report(restrictions=[stop, stop | {"id": 6}], restriction_count=2)
     east.set_report(restrictions=[stop, stop | {"id": 6, "train": 1}], restriction_count=2)
-    expect(page.locator("#restrictions h2")).to_have_text("Restrictions4")
+    expect(page.locator("#restrictions h2")).to_have_text("Restrictions1 INCOMPLETE of 4")
     rows = page.locator("#restrictions li")
     assert rows.all_text_contents() == [
+        "Stop of train 1#6 in east · dispatcher 0Train NOT COVERED: missing in west",
         "Stop of train 0#5 · dispatcher 0In west, east",
         "Stop of train 0#6 in west · dispatcher 0",
-        "Stop of train 1#6 in east · dispatcher 0",
     ]
     expect(page.locator("#restrictions p")).to_have_count(0)
-    rows.first.get_by_role("button", name="east").click()
+    rows.nth(1).get_by_role("button", name="east").click()
     page.wait_for_url(f"**/#restriction={2**32 + 5}&*")
 
 
@@ -288,3 +288,72 @@ def test_the_arrow_keys_stop_once_on_each_match(page):
     for key, expected in [("ArrowDown", f"W{i}") for i in range(3)] + [("ArrowUp", "W1")]:
         page.keyboard.press(key)
         assert page.locator(":focus").text_content() == expected
+
+
+def create_closure(restriction_id, reason=None):
+    closure = {"kind": "closure", "owner": 0, "first_block": 0, "block_count": 1}
+    return closure | {"id": restriction_id, "reason": reason, "track": {"state": "clear"}}
+
+
+def set_restrictions(area, restrictions, unlisted_count=0, **railway):
+    count = len(restrictions) + unlisted_count
+    area.set_report(restrictions=restrictions, restriction_count=count, **railway)
+
+
+def test_a_tagged_order_is_in_force_only_with_a_part_in_each_of_its_areas(west, east, page):
+    reason, row = "[areas 0x3] [order 1f2e3d4c]", page.locator("#restrictions li").first
+    set_restrictions(west, [create_closure(20, reason)])
+    expect(row).to_contain_text("INCOMPLETE: missing in east")
+    set_restrictions(east, [], unlisted_count=1)
+    expect(row).to_contain_text("INCOMPLETE: UNKNOWN in east")
+    set_restrictions(east, [create_closure(21, f"Another text {reason}")])
+    expect(page.locator("#restrictions li")).to_contain_text(["In force"] * 2)
+    east.observer.bodies.clear()
+    expect(row).to_contain_text("INCOMPLETE: UNKNOWN in east")
+
+
+def test_an_order_of_0_5_0_needs_another_part(west, east, page):
+    closure = create_closure(20, "Flood [order 1f2e3d4c]")
+    set_restrictions(west, [closure])
+    expect(page.locator("#restrictions li")).to_contain_text("no other area shows its part")
+    set_restrictions(east, [closure])
+    expect(page.locator("#restrictions li")).to_contain_text(["In force"] * 2)
+
+
+def test_a_stop_covers_its_train_only_if_no_area_without_it_is_in_reach(west, page):
+    stop = {"id": 7, "kind": "stop_train", "train": 0, "owner": 0, "block_count": 0}
+    row = page.locator("#restrictions li")
+    for path, flags, is_covered in [([0], "050000", True), ([4], "000005", False)] * 2:
+        set_restrictions(west, [stop], trains=[create_train(0, path)], block_flags=flags)
+        expect(page.locator("#selection")).to_contain_text(f"Position: W{path[0] // 2}")
+        expect(row.locator(".critical")).to_have_count(0 if is_covered else 1)
+    set_restrictions(west, [stop])
+    expect(page.locator("#selection")).to_contain_text("Not registered")
+    expect(row).to_contain_text("Train NOT COVERED: missing in east")
+
+
+def test_an_area_that_is_not_live_makes_only_its_own_trains_and_limits_unknown(west, east, page):
+    west.set_report([create_train(0, [2, 4])], block_flags="000504", train_count=20)
+    east.set_report([create_train(1, [4])], block_flags="000005", train_count=20)
+    expect(page.locator("#counts")).to_contain_text("2 running")
+    expect(page.locator("#selection")).to_contain_text("Speed limit: none")
+    east.observer.bodies.clear()
+    expect(page.locator("#counts")).to_contain_text("without contact1 unknown")
+    expect(page.locator("#selection")).to_contain_text("Speed limit: unknown in east")
+
+
+def test_a_control_room_that_starts_in_an_outage_claims_nothing(browser, tmp_path, west, east):
+    write_network_file(tmp_path)
+    addresses = {"west": west.observer.address, "east": east.observer.address}
+    east.observer.bodies.clear()
+    set_restrictions(west, [create_closure(6)])
+    with run_control_room(tmp_path, addresses) as url, open_page(browser, url) as page:
+        expect(page.locator("#restrictions li")).to_contain_text("In force")
+        expect(page.locator("#counts")).to_contain_text("? unknown")
+        west.observer.bodies.clear()
+        with run_control_room(tmp_path, addresses) as other_url:
+            other_page = page.context.browser.new_page()
+            other_page.goto(f"{other_url}#train=43")
+            expect(other_page.locator("#selection")).to_contain_text("Its state is unknown")
+            expect(other_page.locator("#counts")).to_have_text("? unknown")
+            other_page.context.close()

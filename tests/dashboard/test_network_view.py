@@ -6,6 +6,7 @@ W0 --- W1 --- W2 | E0 --- E1 --- E2
 import contextlib
 import re
 import signal
+import subprocess
 
 import pytest
 from dashboard_support import (
@@ -20,7 +21,7 @@ from dashboard_support import (
     search_for,
     wait_until,
 )
-from local_cluster import TIMEOUT_S, create_network, reserve_ports
+from local_cluster import TIMEOUT_S, build_programs, create_network, reserve_ports
 from playwright.sync_api import expect
 
 import vumara
@@ -221,8 +222,8 @@ def test_shows_a_dead_area_as_dead_and_keeps_the_other_live(railway, page):
     railway.states |= {"W1": SensorState.CLEAR, "W2": SensorState.OCCUPIED}
     railway.wait_for_text(page.locator("#standing"), "Train 1Waiting.*ends at the border of east")
     expect(page.locator("#age")).to_contain_text("Live")
-    # Any train but that one may have registered in `east`.
-    expect(counts).to_contain_text(f"contact{railway.areas[0].config.train_count - 1} unknown")
+    # Only that train was last seen in `east`.
+    expect(counts).to_contain_text("contact1 unknown")
     railway.areas[1].kill_replicas()
     railway.areas[1].start_replicas()
     expect(banner).to_be_hidden()
@@ -266,3 +267,36 @@ def test_areas_report_what_the_join_needs_of_a_train_before_a_border(railway, pa
     wait_until(is_removing)
     railway.wait_for_text(selection, "Running.*Not yet told of its removal in: east")
     request_until("W1 W2 E0", "Stopped.*Dispatchers have begun its removal")
+
+
+def run_dispatch(railway, home_area, *arguments, expected_status=0):
+    """Runs the console with only the key file of a dispatcher of `home_area`."""
+    options = ["--cluster=.", f"--keys={home_area}/devices/dispatcher-2.keys", "--timeout-s=60"]
+    command = [build_programs()["vumara"], "dispatch", *options, *arguments]
+    result = subprocess.run(command, cwd=railway.directory, capture_output=True, text=True)
+    assert result.returncode == expected_status, result
+    return result.stdout
+
+
+def test_an_order_is_incomplete_until_each_area_s_dispatcher_has_imposed_its_part(railway, page):
+    railway.start_observer("east")
+    restrictions, selection = page.locator("#restrictions"), page.locator("#selection")
+    railway.add_train(0, "E1 E2")
+    order = ["close", "W2", "E1", "--id=80", "--reason=Bridge work"]
+    run_dispatch(railway, "west", *order, expected_status=6)
+    railway.wait_for_text(
+        restrictions, "INCOMPLETE: missing in eastClear hereReason: “Bridge work”"
+    )
+    expect(restrictions.locator("h2")).to_contain_text("1 INCOMPLETE of 1")
+    assert "In force" not in restrictions.text_content()
+    run_dispatch(railway, "east", *order, "--area=east")
+    railway.wait_for_text(restrictions, "Clear here, but in east NOT YET IN FORCE: E1 is held")
+    expect(restrictions).not_to_contain_text("INCOMPLETE")
+
+    search_for(page, "0")
+    run_dispatch(railway, "west", "stop-train", "0", "--id=71", "--area=west")
+    railway.wait_for_text(selection, "restriction 71 in west. NOT COVERED: missing in east")
+    expect(restrictions).to_contain_text("Train NOT COVERED: missing in east")
+    run_dispatch(railway, "east", "stop-train", "0", "--id=71", "--area=east")
+    railway.wait_for_text(selection, "Stopped")
+    expect(page.locator("body")).not_to_contain_text("NOT COVERED")

@@ -259,7 +259,7 @@ def test_a_network_shows_the_switch_beyond_a_border(browser, tmp_path):
         search_for(page, "Junction")
         junction.wait_for_text(page.locator("#selection"), "Switch S 1: clamped in reverse")
         # The normal leg is not set, and the reverse one has the ring.
-        assert list(fetch_api(page, "link-flags").body()[1:3]) == [1, 4]
+        assert [flags & 15 for flags in fetch_api(page, "link-flags").body()[1:3]] == [1, 4]
 
         # Train 0 holds the junction, but the clamp is what train 1 would still wait for.
         junction.states[2] = SensorState.OCCUPIED

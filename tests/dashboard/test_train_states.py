@@ -214,13 +214,14 @@ def test_shows_the_queue_for_a_block(cluster, page):
             send_move(idle_client, trains[1], [5, 3])
             console.execute_command(dispatcher, commands.Lift(0), TIMEOUT_S)
             send_move(client, trains[0], [0, 2])
+            is_shown = False
+            with contextlib.suppress(AssertionError):
+                expect(selection).to_contain_text(expected, timeout=4000)
+                is_shown = True
             console.execute_command(
                 dispatcher, commands.Impose(0, commands.Closure((1,))), TIMEOUT_S
             )
-            with contextlib.suppress(AssertionError):
-                expect(selection).to_contain_text(expected, timeout=4000)
-                return True
-            return False
+            return is_shown
 
         search_for(page, "0")
         expected = re.compile(

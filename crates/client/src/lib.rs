@@ -51,7 +51,7 @@ pub use network::{
     AreaResult, AreaResults, AreaStatus, Holding, NetworkClient, NetworkClientError,
     NetworkDispatcherClient, NetworkEvent, NetworkGroupId, NetworkKeys, NetworkReply,
     NetworkRequest, NetworkServiceConfig, NetworkTrainClient, NetworkTrainHandle, TrainOrderResult,
-    append_order_tag, is_same_order, is_train_confined,
+    is_train_confined,
 };
 pub use session::SessionStatus;
 pub use transport::{Transport, read_monotonic_us};

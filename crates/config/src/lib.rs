@@ -11,6 +11,7 @@ mod key_table;
 mod keys;
 mod network;
 mod observer;
+mod order_tag;
 mod pinned_keys;
 mod prepare;
 mod provisioning;
@@ -34,6 +35,7 @@ pub use network::{
     read_partition, write_crossing_routes, write_partition,
 };
 pub use observer::{ObserverKeys, derive_observer_key};
+pub use order_tag::{OrderIndex, OrderTag};
 pub use prepare::{read_change_file, read_recorded_change_file, write_change_file};
 pub use provisioning::{OBSERVER_DEVICE, ProvisioningKeys, RecoveryRecord};
 pub use provisioning_file::ProvisioningFile;

@@ -141,14 +141,14 @@ async function pollObserver() {
     }
     if (railway) {
       const fetchBytes = async (path) => (await fetchResponse(path)).arrayBuffer();
-      map.setState(...await Promise.all([fetchBytes("map"), railway.has_link_flags ? fetchBytes("link-flags") : []]), state.areas);
+      map.setState(...await Promise.all([fetchBytes("map"), fetchBytes("link-flags")]), state.areas);
       if (railway.has_link_flags && !hasSwitchLegend) drawLegend("Switch", [UNSET_STYLE, ...SWITCH_STYLES]);
       hasSwitchLegend ||= railway.has_link_flags;
     }
     if (performance.now() >= clickDeadlineMs) {
       if (state.areas) updateAreas(describer, state);
       else updateCluster(state);
-      if (railway) updateRailway(describer, railway, listFailedAreas(state).length > 0);
+      if (railway) updateRailway(describer, railway, listFailedAreas(state).length);
       shown = { state, ...requestedAt };
       await refreshSelection();
     }

@@ -3,7 +3,7 @@
 import { Labeller } from "./labels.js";
 import { LineIndex, describeLine, locatePoint, offsetPoint } from "./lines.js";
 import { Regions, drawBorderMark } from "./regions.js";
-import { ALARM_STYLE, BACKGROUND, BAND_STYLES, BORDER_STYLE, FONT, RESTRICTED, SELECTION_COLOR, SWITCH_STYLES, TEXT_COLOR, TRACK_STYLES, TRAIN_STYLES, UNSET_STYLE } from "./styles.js";
+import { ALARM_STYLE, BACKGROUND, BAND_STYLES, BORDER_STYLE, FONT, LINK_PERMITTED, PERMITTED, RESTRICTED, SELECTION_COLOR, SWITCH_STYLES, TEXT_COLOR, TRACK_STYLES, TRAIN_STYLES, UNSET_STYLE } from "./styles.js";
 
 /** With more visible links than this, stroking paths misses the frame rate without a GPU. */
 const MAX_STROKED_LINK_COUNT = 2500;
@@ -16,6 +16,10 @@ const MIN_DETAILED_LINK_PIXELS = 12;
 /** Below this, parallel tracks are so close that lines of full width would cover each other. */
 const MIN_FULL_WIDTH_LINK_PIXELS = 120;
 const MIN_BAND_WIDTH = 4;
+/** A restriction with less visible band than this on a link gets a mark on top of the track. */
+const MIN_BAND_LENGTH = 12;
+/** A mark is this much larger than in the overview, so that a train does not hide it. */
+const MARK_MARGIN_PIXELS = 2;
 const RESTRICTED_TRAIN_PIXELS = 3;
 /** The side of a train that the overview draws over a label, and the distance within which it takes a click. */
 const RAISED_TRAIN_PIXELS = 3;
@@ -130,8 +134,9 @@ export class Painter {
       context.fillRect(0, 0, view.width, view.height);
       regions.drawTints();
       const polylines = view.listPolylines();
-      for (const polyline of polylines) if (view.blockFlags[polyline.block] & RESTRICTED) this.#drawBand(polyline, lineIndex);
+      const hidden = polylines.filter((polyline) => view.blockFlags[polyline.block] & RESTRICTED && this.#drawBand(polyline, lineIndex) < MIN_BAND_LENGTH);
       this.#drawPaths(polylines, meanLinkPixels >= MIN_FULL_WIDTH_LINK_PIXELS ? 1 : 0.6);
+      this.#drawRestrictionMarks(hidden);
       for (const style of SWITCH_STYLES) if (isDetailed || style.size) drawRings(context, this.#listSwitchPoints(style), style);
       this.#drawSelection();
       this.#arrowSize = isDetailed ? 7 : 4.5;
@@ -155,6 +160,25 @@ export class Painter {
     }
   }
 
+  /** The bits of a link's block, and `PERMITTED`. */
+  #getTrackFlags(link) {
+    const { blockFlags, linkBlocks, linkFlags } = this.view;
+    return blockFlags[linkBlocks[link]] | (linkFlags[link] & LINK_PERMITTED ? PERMITTED : 0);
+  }
+
+  /** Draws nested squares at the centre of each of `polylines`. */
+  #drawRestrictionMarks(polylines) {
+    const { context, view } = this;
+    for (const { color, mask, size } of BAND_STYLES) {
+      const side = size + MARK_MARGIN_PIXELS;
+      context.fillStyle = color;
+      for (const { first } of polylines.filter(({ block }) => view.blockFlags[block] & mask)) {
+        const [x, y] = view.getLinkCenter(view.visibleLinks[first]);
+        context.fillRect(Math.round(x - side / 2), Math.round(y - side / 2), side, side);
+      }
+    }
+  }
+
   /** The centre of each visible link that has the flag of `style`. */
   #listSwitchPoints({ flag }) {
     const { view } = this;
@@ -167,7 +191,7 @@ export class Painter {
 
   /** Writes an image directly, which takes a few nanoseconds per pixel of track. */
   #drawPixels(trains, ratio) {
-    const { canvas, lines, visibleLinks, visibleCount, linkBlocks, blockFlags } = this.view;
+    const { canvas, lines, visibleLinks, visibleCount, blockFlags } = this.view;
     const { width, height } = canvas;
     if (this.#image?.width !== width || this.#image.height !== height) this.#image = new ImageData(width, height);
     const pixels = new Int32Array(this.#image.data.buffer).fill(toPixel(BACKGROUND));
@@ -181,9 +205,9 @@ export class Painter {
     };
     const scaleSize = (size) => Math.max(1, Math.round(size * ratio));
     // A style that no line has is skipped.
-    const lineFlags = new Uint8Array(visibleCount);
-    const usedFlags = new Uint8Array(256);
-    for (let index = 0; index < visibleCount; index++) usedFlags[(lineFlags[index] = blockFlags[linkBlocks[visibleLinks[index]]])] = 1;
+    const lineFlags = new Uint16Array(visibleCount);
+    const usedFlags = new Uint8Array(2 * PERMITTED);
+    for (let index = 0; index < visibleCount; index++) usedFlags[(lineFlags[index] = this.#getTrackFlags(visibleLinks[index]))] = 1;
     const drawStyle = ({ color, mask, value, size }) => {
       if (!usedFlags.some((isUsed, flags) => isUsed && (flags & mask) === value)) return;
       const [pixel, pixelSize] = [toPixel(color), scaleSize(size)];
@@ -215,15 +239,17 @@ export class Painter {
     this.context.putImageData(this.#image, 0, 0);
   }
 
-  /** A band ends halfway to the neighbouring track, and extends further on a side that is free. */
+  /** A band ends halfway to the neighbouring track, and extends further on a side that is free. Returns the length that no other track covers. */
   #drawBand({ block, first, last, length }, lineIndex) {
     const { context, view } = this;
     const styles = BAND_STYLES.filter(({ mask }) => view.blockFlags[block] & mask);
     const stripeLength = Math.min(STRIPE_PIXELS, length / styles.length);
+    let visibleLength = 0;
     for (let index = first; index <= last; index++) {
       const line = describeLine(view.lines, index);
       const [negativeLimit, positiveLimit] = lineIndex.measureClearance(block, line).map((clearance) => clearance / 2);
       const width = Math.min(styles[0].width, negativeLimit + positiveLimit);
+      if (width >= 1.5 * MIN_BAND_WIDTH) visibleLength += line.length;
       const offset = Math.min(positiveLimit - width / 2, Math.max(width / 2 - negativeLimit, 0));
       const startSign = Math.sign(locatePoint(line, view.lines[4 * index], view.lines[4 * index + 1])[0]);
       // Consecutive lines overlap, so that a bend leaves no gap.
@@ -238,6 +264,7 @@ export class Painter {
       context.lineDashOffset += line.length;
     }
     context.lineDashOffset = 0;
+    return visibleLength;
   }
 
   /** Makes `polylines` the current path. */
@@ -269,11 +296,11 @@ export class Painter {
   /** No line is thinner than 1 pixel, whatever `widthFactor`. */
   #strokeTrack(polylines, widthFactor) {
     const { context } = this;
-    const { blockFlags } = this.view;
+    const flags = polylines.map(({ first }) => this.#getTrackFlags(this.view.visibleLinks[first]));
     for (const style of TRACK_STYLES) {
       // Restricted track is thin, so that it does not cover a narrow band.
       for (const isRestricted of [false, true]) {
-        this.#tracePolylines(polylines.filter(({ block }) => (blockFlags[block] & style.mask) === style.value && Boolean(blockFlags[block] & RESTRICTED) === isRestricted));
+        this.#tracePolylines(polylines.filter((_, index) => (flags[index] & style.mask) === style.value && Boolean(flags[index] & RESTRICTED) === isRestricted));
         setStroke(context, isRestricted ? { ...style, width: MIN_BAND_WIDTH / 2 } : style, widthFactor);
         context.stroke();
       }

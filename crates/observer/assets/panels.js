@@ -37,17 +37,25 @@ function updateList({ id, title, totalCount, className, rows, isPartial, listedC
 }
 
 export function describeTrain(describer, view, timeMs) {
-  const { label, className } = TRAIN_STATES[view.state];
+  const { unreceived_stop: unreceivedStop, uncovered_stop: uncoveredStop } = view;
+  const { label, className: stateClassName } = TRAIN_STATES[view.state];
+  const className = unreceivedStop || uncoveredStop ? "critical" : stateClassName;
+  const describeStop = ({ restriction }, text) => createElement("div", "critical", "Stop ordered by ", describer.linkRestriction(restriction), text);
   const [sinceMs, isExact] = view.state === "silent" ? [view.last_answer_ms, true] : [view.since.time_ms, view.since.is_exact];
   const hasDuration = !["running", "unregistered", "unknown"].includes(view.state) && sinceMs !== null;
   const prefix = view.state === "running" ? "Further ahead: " : "";
   return [
     createRow([describer.linkTrain(view.train), ...quoteText(view.name)], hasDuration ? `${label} ${isExact ? "" : "≥ "}${formatDuration(timeMs - sinceMs)}` : label, className),
+    unreceivedStop ? describeStop(unreceivedStop, ", not yet received") : "",
+    uncoveredStop ? describeStop(uncoveredStop, describer.describeGap(uncoveredStop.gap, ". NOT COVERED")) : "",
     view.reason ? createElement("div", "muted", prefix, ...describer.describeReason(view.reason)) : "",
     view.state === "running" && timeMs - sinceMs >= HALT_DELAY_MS ? createElement("div", "warning", `It has not advanced for ${formatDuration(timeMs - sinceMs)}`) : "",
     view.queue_position > 1 ? createElement("div", "muted", `Position ${view.queue_position} in its queue`) : "",
   ];
 }
+
+/** As in `crates/config/src/order_tag.rs`. */
+const ORDER_TAG_PATTERN = / ?(\[areas 0x[0-9a-f]+\] )?\[order [0-9a-f]{8}\]$/;
 
 function describeLastKnown(describer, { failed_area: area }) {
   return area === undefined ? "" : createElement("div", "warning", `Last known: ${describer.layout.areas[area].name} is not live`);
@@ -55,14 +63,19 @@ function describeLastKnown(describer, { failed_area: area }) {
 
 /** `copies` are the same order in other areas. */
 export function describeRestriction(describer, restriction, ...copies) {
-  const { id, owner, reason, track } = restriction;
+  const { id, kind, owner, track, gap } = restriction;
+  const reason = restriction.reason?.replace(ORDER_TAG_PATTERN, "");
+  // One area's observer cannot tell whether the others have their parts.
+  const isUnchecked = !describer.layout.areas.length && reason !== (restriction.reason ?? undefined);
   const areaLinks = [restriction, ...copies].map((part) => describer.linkRestriction(part.id, describer.findRestrictionArea(part.id)?.name));
   const label = `#${copies.length ? getLocalRestrictionId(id) : describer.formatRestriction(id)}`;
   return [
     createRow(describer.describeRestriction(restriction), [describer.linkRestriction(id, label), owner === null ? " · recovery" : ` · dispatcher ${owner}`]),
     copies.length ? createElement("div", "muted", "In ", ...joinItems(areaLinks)) : "",
     describeLastKnown(describer, restriction),
-    track ? describer.describeTrack(track) : "",
+    gap ? createElement("div", "critical", describer.describeGap(gap, kind === "stop_train" ? "Train NOT COVERED" : "INCOMPLETE")) : "",
+    isUnchecked ? createElement("div", "warning", "Part of a network's order. Its control room shows the other parts.") : "",
+    track ? describer.describeTrack(track, Boolean(gap) || isUnchecked) : "",
     reason ? createElement("div", "muted", "Reason:", ...quoteText(reason)) : "",
   ];
 }
@@ -85,16 +98,18 @@ function createAlarmRow(describer, alarm) {
   return [kind in SWITCH_ALARMS ? `switch-${block}` : block, [row, describeLastKnown(describer, alarm)]];
 }
 
-export function updateRailway(describer, railway, isPartial) {
+/** `failedCount` is the number of areas that are not live. */
+export function updateRailway(describer, railway, failedCount) {
+  const [isPartial, hasData] = [failedCount > 0, !failedCount || failedCount < describer.layout.areas.length];
   const counts = [
     [railway.running_count, "running", ""],
     [railway.waiting_count, "waiting", "warning"],
     [railway.stopped_count, "stopped", "critical"],
     [railway.silent_count, "without contact", "critical"],
-    ...(railway.unknown_count ? [[railway.unknown_count, "unknown", "critical"]] : []),
-  ];
-  updatePanel("counts", ...counts.map(([count, label, className]) =>
-    createElement("span", "", createElement("b", count ? className : "", formatCount(count)), ` ${label}`)));
+  ].filter(() => hasData);
+  const createCount = (text, label, className) => createElement("span", "", createElement("b", className, text), ` ${label}`);
+  updatePanel("counts", ...counts.map(([count, label, className]) => createCount(formatCount(count), label, count ? className : "")),
+    railway.has_unreported_area ? createCount("?", "unknown", "critical") : railway.unknown_count ? createCount(formatCount(railway.unknown_count), "unknown", "critical") : "");
 
   const standingCount = railway.waiting_count + railway.stopped_count + railway.silent_count;
   updateList({ id: "standing", title: "Standing, longest first", totalCount: standingCount, className: "warning", isPartial,
@@ -109,10 +124,11 @@ export function updateRailway(describer, railway, isPartial) {
   // The heading stays visible, even if the rows are held or scrolled.
   const restrictionNotes = [
     railway.unprotected_closure_count > 0 && `${formatCount(railway.unprotected_closure_count)} NOT PROTECTED`,
+    railway.incomplete_count > 0 && `${formatCount(railway.incomplete_count)} INCOMPLETE`,
     railway.held_closure_count > 0 && `${formatCount(railway.held_closure_count)} not yet in force`,
   ].filter(Boolean).slice(0, 1);
   updateList({ id: "restrictions", title: "Restrictions", totalCount: railway.restriction_count, isPartial,
-    className: railway.unprotected_closure_count ? "critical" : "warning",
+    className: railway.unprotected_closure_count || railway.incomplete_count ? "critical" : "warning",
     rows: listRestrictionRows(describer, [...railway.restrictions, ...(railway.last_known_restrictions ?? [])]),
     listedCount: railway.restrictions.length,
     note: [...restrictionNotes, formatCount(railway.restriction_count)].join(" of ") });

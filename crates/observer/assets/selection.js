@@ -46,10 +46,12 @@ function describeMovement(describer, train, frontBlock, blocks) {
   const limits = (train.speed_limits ?? [])
     .filter((limit, index, all) => limit.speed_kmh !== (all[index - 1]?.speed_kmh ?? null))
     .map(({ block, speed_kmh: speedKmh }) => [speedKmh === null ? "none from " : `${speedKmh} km/h from `, describer.linkBlock(block)]);
+  limits.push(...(train.failed_areas ?? []).map((area) => ["unknown in ", describer.linkArea(area)]));
+  const noLimit = train.chain[0].last_answer_ms === null ? "unknown" : "none";
   return [
     createField("Position", train.chain[0].is_front_certain ? "" : "unknown, perhaps ", ...describer.describeBlock(frontBlock)),
     describeAuthority(describer, train, blocks),
-    createField("Speed limit", ...(limits.length ? joinItems(limits) : [train.chain[0].last_answer_ms === null ? "unknown" : "none"])),
+    createField("Speed limit", ...joinItems(limits.length ? limits : [noLimit])),
   ];
 }
 
@@ -129,7 +131,7 @@ export const SELECTION_PANELS = {
   },
 };
 
-/** Shows a block or restriction of an area that is not live. Returns what `SELECTION_PANELS` do. */
+/** Shows a train, block or restriction of an area that is not live. Returns what `SELECTION_PANELS` do. */
 export function showUnavailableSelection(describer, { kind, index }, area) {
   showPanel(formatTitle(describer, kind, index),
     createElement("p", "critical", "Its state is unknown: there is no current data from ", describer.linkArea(area), "."));

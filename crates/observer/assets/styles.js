@@ -2,6 +2,9 @@
 
 // The bits of a block and the states of a train, as in `src/dashboard/`.
 const [OCCUPIED, UNKNOWN, HELD, CLOSED, STOPPED, SPEED_LIMITED, ALARM, DEAD] = [1, 2, 4, 8, 16, 32, 64, 128];
+/** The bit of a link that a train may use. `PERMITTED` is its value among the bits of the link's block. */
+export const LINK_PERMITTED = 16;
+export const PERMITTED = 256;
 export const RESTRICTED = CLOSED | STOPPED | SPEED_LIMITED;
 export const BACKGROUND = "#0c1016";
 export const TEXT_COLOR = "#a9b6c6";
@@ -29,7 +32,8 @@ export const BORDER_STYLE = { label: "Border", color: "#5ff0ff" };
 export const TRACK_STYLES = [
   { label: "Clear", color: "#66768c", width: 2, size: 1, mask: OCCUPIED | UNKNOWN | HELD | DEAD, value: 0 },
   DEAD_STYLE,
-  { label: "Authority", color: "#35c46f", width: 3, size: 1, mask: OCCUPIED | UNKNOWN | HELD, value: HELD },
+  { label: "Held only", color: "#c2cbd8", width: 3, size: 1, mask: OCCUPIED | UNKNOWN | HELD | PERMITTED, value: HELD },
+  { label: "Authority", color: "#35c46f", width: 3, size: 1, mask: OCCUPIED | UNKNOWN | HELD | PERMITTED, value: HELD | PERMITTED },
   { label: "Occupied", color: "#ff5252", width: 4, size: 1, mask: OCCUPIED | ALARM, value: OCCUPIED },
   { label: "Fenced", color: "#b59a6a", width: 2, size: 1, mask: UNKNOWN | ALARM, value: UNKNOWN, dash: [6, 3] },
   ALARM_STYLE,

@@ -177,14 +177,21 @@ export class Describer {
     ];
   }
 
-  /** Whether a closure is in force, in the words of `vumara dispatch show-restriction`. */
-  describeTrack(track) {
+  /** Names the areas that an order needs, and in which it is not proven to be. Without any, it only has no other part. */
+  describeGap({ missing_areas: missingAreas, unknown_areas: unknownAreas }, label) {
+    const formatAreas = (areas) => areas.map((area) => this.layout.areas[area].name).join(", ");
+    const parts = [missingAreas.length && `missing in ${formatAreas(missingAreas)}`, unknownAreas.length && `UNKNOWN in ${formatAreas(unknownAreas)}`];
+    return `${label}: ${parts.filter(Boolean).join("; ") || "no other area shows its part"}`;
+  }
+
+  /** Whether a closure is in force, in the words of `vumara dispatch show-restriction`. `isPart` means that its order may lack other parts. */
+  describeTrack(track, isPart) {
     const { state, block, area } = track.other_part ?? track;
     // No link: the sentence changes with every report, and would take the focus with it.
     const name = createElement("bdi", "", this.layout.blockNames[block]);
     const prefix = track.other_part ? `Clear here, but in ${this.layout.areas[area].name} ` : "";
     switch (state) {
-      case "clear": return createElement("div", "good", "In force");
+      case "clear": return isPart ? createElement("div", "muted", "Clear here") : createElement("div", "good", "In force");
       case "held": return createElement("div", "warning", `${prefix}NOT YET IN FORCE: `, name, " is held");
       case "occupied": return createElement("div", "critical", `${prefix}NOT PROTECTED: `, name, " is occupied");
       case "unknown": return createElement("div", "critical", `${prefix}NOT PROTECTED: `, name, " has no valid report");

@@ -1,5 +1,6 @@
 //! Selects blocks by name, name prefix, route or map rectangle.
 
+use std::collections::BTreeSet;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
@@ -63,11 +64,13 @@ impl Selection {
         Ok(())
     }
 
-    /// Returns a text that differs between selections with different selectors.
+    /// Returns a text that differs between selections with different sets of selectors.
     pub fn format_selectors(&self) -> String {
+        let rectangles = Vec::from_iter(self.rectangle.iter().map(|it| format!("{it:?}")));
+        let lists = [&self.names, &self.prefix, &rectangles, &self.route];
         format!(
             "{:?}",
-            (&self.names, &self.prefix, &self.rectangle, &self.route)
+            lists.map(|it| BTreeSet::from_iter(it.iter().map(|it| normalize_name(it))))
         )
     }
 

@@ -46,7 +46,7 @@ fn lift_ends_no_other_order_with_its_identifier() {
         west.run_json(format!("lift {id}").as_str(), 0, "applied applied");
     }
     for area in ["area-0", "area-1"] {
-        west.run_text(&format!("stop-all --id 8 --area {area}"), 0);
+        west.run_text(&format!("stop-all --id 8 --area {area} --reason {area}"), 0);
     }
     west.run_json("lift 8", 3, "refused refused");
 
@@ -288,4 +288,29 @@ fn revocation_is_incomplete_if_the_network_file_lacks_a_neighbour() {
         let text = Console(&network, 0, 0).run_text(order, 6);
         assert!(text.contains("INCOMPLETE: a border leads to"), "{text}");
     }
+}
+
+#[test]
+fn each_area_s_dispatcher_completes_an_order_with_the_same_command() {
+    let network = RunningNetwork::start(&create_line(&[0, 1, 2]), 1);
+    let (west, middle) = (Console(&network, 0, 0), Console(&network, 1, 0));
+    let reason = "x".repeat(195);
+    let text = west.run_text(&format!("close B0 B1 --id 80 --reason {reason}"), 6);
+    assert!(text.contains("The reason is shortened"), "{text}");
+    let expected = "restriction 80 in area-0 is part of an order that is missing in area-1.";
+    for query in ["list", "show-restriction 80"] {
+        assert!(middle.run_text(query, 0).contains(expected));
+    }
+    middle.run_text(
+        &format!("close B1 B0 --id 80 --reason {reason} --area area-1"),
+        0,
+    );
+    assert!(!west.run_text("list", 0).contains("part of an order"));
+    west.run_json("lift 80", 6, "applied not_authorized not_concerned");
+    assert!(west.run_text("list", 0).contains("missing in area-0"));
+
+    middle.run_text("limit-speed --speed-kmh 40 B1 B2 --id 81", 6);
+    let expected =
+        "NOT CHECKED: restriction 81 in area-1 is part of an order that is unknown in area-2.";
+    assert!(west.run_text("list", 0).contains(expected));
 }

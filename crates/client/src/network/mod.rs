@@ -21,7 +21,6 @@ pub use self::blocking::{NetworkReply, NetworkTrainClient};
 pub use self::config::NetworkServiceConfig;
 pub use self::dispatcher::{
     AreaResult, AreaResults, AreaStatus, NetworkDispatcherClient, TrainOrderResult,
-    append_order_tag, is_same_order,
 };
 pub use self::location::{Holding, is_train_confined};
 pub use self::request::{NetworkClientError, NetworkRequest};

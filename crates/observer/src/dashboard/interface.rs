@@ -50,6 +50,15 @@ pub const LINK_UNSET: u8 = 1;
 pub const LINK_MOVING: u8 = 1 << 1;
 pub const LINK_CLAMPED: u8 = 1 << 2;
 pub const LINK_FAILED: u8 = 1 << 3;
+/// A train may use the link. Only the page gets this bit, since no area knows it alone.
+const LINK_PERMITTED: u8 = 1 << 4;
+
+/// Sets [`LINK_PERMITTED`] for the first `permitted_count` segments of `path`.
+pub fn mark_permitted_links(link_flags: &mut [u8], path: &[SegmentId], permitted_count: usize) {
+    for segment in path.iter().take(permitted_count) {
+        link_flags[segment.index() / 2] |= LINK_PERMITTED;
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct AreaReport {
@@ -105,6 +114,9 @@ pub struct TrainSummary {
     pub queue_position: usize,
     pub since: Since,
     pub last_answer_ms: Option<u64>,
+    /// The `restriction` of a stop that its last reply lacks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unreceived_stop: Option<Value>,
 }
 
 /// The lists of a train's panel. Empty ones are omitted.

@@ -49,7 +49,7 @@ impl Site for Dashboard {
                 Some(encode_json(&state))
             }
             "/api/map" => Some((BINARY, get_frame()?.map.clone())),
-            "/api/link-flags" => Some((BINARY, get_frame()?.link_flags.clone())),
+            "/api/link-flags" => Some((BINARY, get_frame()?.encode_link_flags())),
             "/api/train-names" => Some(encode_json(&get_frame()?.list_train_names())),
             "/v1/layout" => {
                 let initial_layout = &self.initial_configuration.layout;

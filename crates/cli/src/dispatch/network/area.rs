@@ -9,6 +9,7 @@ use vumara_client::AreaStatus;
 use super::NetworkOrder;
 use super::files::AreaFiles;
 use super::report::AreaReport;
+use super::tags::apply_tag;
 use crate::adoption::is_layout_current;
 use crate::console::Status;
 use crate::dispatch::action::{Action, DeviceArgument, Plan};
@@ -130,7 +131,13 @@ impl<'a> AreaTask<'a> {
             Some(selection) => self.select_blocks(order, selection)?,
             None => self.select_action(order),
         };
-        action.map_or(Ok(()), |it| self.open_console(order)?.dispatch_action(&it))
+        let Some(mut action) = action else {
+            return Ok(());
+        };
+        if let Some(tag) = order.tag.clone() {
+            apply_tag(&mut action, tag, self.files.index);
+        }
+        self.open_console(order)?.dispatch_action(&action)
     }
 
     /// Returns the area's part of an action that names no block, if it has one.
@@ -268,7 +275,14 @@ impl AreaConsole<'_, '_> {
                 return self.advance_removal(action);
             }
             Action::Lift { .. } => return self.lift_restrictions(action.clone()),
-            Action::ShowRestriction { id } if !self.has_restriction(*id)? => return Ok(()),
+            Action::ShowRestriction { id } => {
+                let Some(details) = self.session.read_restriction_details(RestrictionId(*id))?
+                else {
+                    return Ok(());
+                };
+                self.report.queried_restrictions.push(details);
+                self.execute_action(action);
+            }
             Action::RevokeKeys(DeviceArgument::Dispatcher { index }) => {
                 // The summary needs the borders, but a revocation must not depend on them.
                 _ = self.known.update_layout(&mut self.session.console);
@@ -364,6 +378,11 @@ impl AreaConsole<'_, '_> {
         report
             .restrictions
             .extend(ids.map(|&id| (id, find_serial(id))));
+        for exchange in &execution.exchanges {
+            if let CommandReply::RestrictionDetails { entries, .. } = &exchange.reply {
+                report.queried_restrictions.extend_from_slice(entries);
+            }
+        }
         report.certificates.extend(execution.list_certificates());
         let saves_certificates = arguments.certificate.is_some();
         execution.save_shown_serials(self.known, action);

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use vumara_authority::RestrictionId;
-use vumara_client::{AreaStatus, append_order_tag, is_same_order};
+use vumara_authority::{RestrictionDetails, RestrictionId};
+use vumara_client::AreaStatus;
+use vumara_config::OrderTag;
 
 use super::NetworkOrder;
 use super::area::AreaTask;
@@ -21,23 +22,13 @@ pub fn list_ids_without_area(action: &Action) -> Vec<RestrictionId> {
     indexes.map(|index| RestrictionId(ids[index])).collect()
 }
 
-/// Tags the reason of `action` if it imposes restrictions in several of the areas of `tasks`.
-pub fn tag_order(action: &mut Action, tasks: &[AreaTask<'_>]) {
-    let is_concerned = |task: &&AreaTask<'_>| {
-        (task.selection.as_ref()).is_none_or(|it| it.matches.contains(&true))
-    };
-    let areas = Vec::from_iter(
-        tasks
-            .iter()
-            .filter(is_concerned)
-            .map(|it| &it.report.entry.name),
-    );
-    let selectors = action.to_selection().map(|it| it.format_selectors());
-    if let Some(options) = action.get_options_mut().filter(|_| areas.len() > 1) {
-        let reason = options.reason.as_deref().unwrap_or_default();
-        let description = format!("{areas:?} {selectors:?}");
-        options.reason = Some(append_order_tag(reason, description.as_bytes()));
-    }
+/// Returns whether restrictions with one identifier in two areas are proven to be parts of one order.
+fn is_same_order(first: &RestrictionDetails, second: &RestrictionDetails) -> bool {
+    let [first, second] = [first, second].map(|it| {
+        let (text, tag) = OrderTag::split_reason(&it.reason);
+        Some((it.summary.kind, text, tag?.get_hash().to_owned()))
+    });
+    first.is_some() && first == second
 }
 
 impl AreaTask<'_> {

@@ -12,6 +12,7 @@ mod replacement;
 mod report;
 mod resolution;
 mod summary;
+mod tags;
 mod train;
 
 use std::io::Write;
@@ -21,7 +22,7 @@ use std::thread;
 
 use anyhow::{Result, bail, ensure};
 use vumara_client::{AreaStatus, Micros};
-use vumara_config::NetworkListing;
+use vumara_config::{NetworkListing, OrderTag};
 use vumara_layout::{NetworkRoute, Route, escape_invisible};
 use vumara_service::raise_open_file_limit;
 
@@ -43,6 +44,7 @@ struct NetworkOrder<'a> {
     arguments: &'a Arguments,
     /// A restriction has the same identifier in every area.
     action: Action,
+    tag: Option<OrderTag>,
     resolution: Resolution,
     started_us: Micros,
 }
@@ -66,13 +68,16 @@ pub fn run(
     };
     let origin_warning = (selection.as_ref().filter(|it| it.has_rectangles()))
         .and_then(|_| describe_unknown_origin(&areas));
+    let matches = (areas.iter().zip(&selections)).map(|(files, selection)| {
+        Some(&selection.as_ref().filter(|_| files.known.is_ok())?.matches[..])
+    });
+    let tag = tags::create_tag(&action, &Vec::from_iter(matches));
     areas.retain(|it| arguments.area.is_empty() || arguments.area.contains(&it.entry.name));
     check_arguments(arguments, listing, &areas)?;
     let mut tasks = Vec::from_iter(areas.into_iter().map(|files| {
         let selection = selections[files.index].take();
         AreaTask::new(files, selection)
     }));
-    lift::tag_order(&mut action, &tasks);
     let mut selector_errors = selection.map_or_else(Vec::new, |it| it.list_errors());
     // With `--area`, a selector of another area is no error, so that one command line serves all.
     let stored_matches =
@@ -85,6 +90,7 @@ pub fn run(
         ),
         arguments,
         action,
+        tag,
         started_us,
     };
     let certificate_file = arguments.create_certificate_file()?;
@@ -119,6 +125,12 @@ pub fn run(
     }
     let mut summary = Summary::new(listing, arguments, &order.action, &mut reports);
     summary.lines.extend(lift_refusal);
+    summary
+        .lines
+        .extend(tags::describe_incomplete_orders(listing, &reports));
+    (summary.lines).extend(
+        (order.tag.as_ref()).and_then(|it| tags::describe_shortened_reason(&order.action, it)),
+    );
     for warning in route_warnings.into_iter().chain(name_warnings) {
         summary.status = summary.status.max(Status::Refused);
         summary.lines.push(warning);

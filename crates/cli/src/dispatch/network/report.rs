@@ -31,6 +31,8 @@ impl TrainLocation {
 }
 
 pub struct AreaReport<'a> {
+    /// The index in the network file.
+    pub index: usize,
     pub entry: &'a AreaEntry,
     pub status: AreaStatus,
     pub has_keys: bool,
@@ -49,6 +51,8 @@ pub struct AreaReport<'a> {
     pub found_ids: Vec<u32>,
     pub location: Option<TrainLocation>,
     pub certificates: Vec<AnswerCertificate>,
+    /// What a `list` or `show-restriction` has found.
+    pub queried_restrictions: Vec<RestrictionDetails>,
     /// What a `lift` without serials would end here.
     pub lift_candidates: Vec<RestrictionDetails>,
     /// The restricted trains whose held path ends at a border. An error if they cannot be read.
@@ -66,6 +70,7 @@ impl<'a> AreaReport<'a> {
     pub fn new(files: &AreaFiles<'a>) -> Self {
         let credentials = files.credentials.as_ref();
         Self {
+            index: files.index,
             entry: files.entry,
             status: AreaStatus::NotConcerned,
             has_keys: credentials.is_some(),
@@ -79,6 +84,7 @@ impl<'a> AreaReport<'a> {
             found_ids: Vec::new(),
             location: None,
             certificates: Vec::new(),
+            queried_restrictions: Vec::new(),
             lift_candidates: Vec::new(),
             border_trains: Ok(Vec::new()),
             layout: None,

@@ -1,7 +1,6 @@
 //! The blocking client for one dispatcher of a network.
 
 mod area_session;
-mod order_tag;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
@@ -12,14 +11,15 @@ use rustix::process::{Resource, getrlimit};
 use vumara_authority::{
     BlockId, Command, Restriction, RestrictionId, Serial, TrainId, TrainStatus,
 };
+use vumara_config::OrderTag;
 use vumara_layout::{AreaId, NetworkBlock};
 
 use self::area_session::AreaSession;
 pub use self::area_session::{AreaResult, AreaStatus};
-pub use self::order_tag::{append_order_tag, is_same_order};
 use super::location::{Holding, is_train_confined};
 use super::{NetworkKeys, NetworkServiceConfig};
 use crate::SessionStatus::{KeysRevoked, LayoutMismatch};
+use crate::owner_process::OwnerProcess;
 use crate::{ClientError, DispatcherClient, Micros, read_monotonic_us};
 
 /// Covers an area's 9 descriptors, and the application's share.
@@ -135,7 +135,7 @@ impl NetworkDispatcherClient {
         timeout: Duration,
     ) -> TrainOrderResult {
         let call = Call::start(timeout, true);
-        let reason = self.create_train_reason(train);
+        let reason = self.create_train_reason(id, train);
         let areas = self.run_in_areas(self.config.network.area_ids(), call, |_, session| {
             session.stop_train(id, train, &reason)
         });
@@ -150,7 +150,7 @@ impl NetworkDispatcherClient {
         train: TrainId,
         timeout: Duration,
     ) -> TrainOrderResult {
-        let reason = self.create_train_reason(train);
+        let reason = self.create_train_reason(stop_id, train);
         let stop_as_guest = |_, session: &mut AreaSession<'_>| {
             let mut stop = session.stop_train(stop_id, train, &reason)?;
             if (stop.train.as_ref()).is_none_or(|it| !it.record.path.is_empty()) {
@@ -218,7 +218,7 @@ impl NetworkDispatcherClient {
         timeout: Duration,
     ) -> AreaResults {
         let call = Call::start(timeout, restrictions.values().all(is_stop));
-        let reason = self.create_reason(restrictions);
+        let reason = self.create_reason(id, restrictions);
         let results = self.run_in_areas(restrictions.keys().copied(), call, |area, session| {
             session.impose(id, &restrictions[&area], &reason)
         });
@@ -227,26 +227,27 @@ impl NetworkDispatcherClient {
     }
 
     /// Returns the tag of an order for several areas, and otherwise an empty reason.
-    fn create_reason(&self, restrictions: &BTreeMap<AreaId, Restriction>) -> String {
-        if restrictions.len() < 2 {
+    fn create_reason(
+        &self,
+        id: RestrictionId,
+        restrictions: &BTreeMap<AreaId, Restriction>,
+    ) -> String {
+        let parts = restrictions
+            .iter()
+            .filter(|it| it.0.index() < self.config.services.len());
+        let parts = Vec::from_iter(parts.map(|(area, restriction)| (area.0, restriction)));
+        if parts.len() < 2 {
             return String::new();
         }
-        let get_cluster_id =
-            |area: &AreaId| Some(self.config.services.get(area.index())?.cluster.id.0);
-        let parts = BTreeMap::from_iter(restrictions.iter().map(|it| (get_cluster_id(it.0), it.1)));
-        append_order_tag(
-            "",
-            &borsh::to_vec(&parts).expect("a vector accepts all bytes"),
-        )
+        let description = borsh::to_vec(&parts).expect("a vector accepts all bytes");
+        let areas = parts.iter().map(|it| it.0 as usize).collect();
+        OrderTag::new(id, &description, areas).format_reason("")
     }
 
-    fn create_train_reason(&self, train: TrainId) -> String {
+    fn create_train_reason(&self, id: RestrictionId, train: TrainId) -> String {
         let areas = self.config.network.area_ids();
-        self.create_reason(
-            &areas
-                .map(|it| (it, Restriction::StopTrain { train }))
-                .collect(),
-        )
+        let stops = areas.map(|it| (it, Restriction::StopTrain { train }));
+        self.create_reason(id, &stops.collect())
     }
 
     /// Also forgets another order with `id`, in the areas that this one lacks.

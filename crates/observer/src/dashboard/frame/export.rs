@@ -95,6 +95,7 @@ impl Frame {
             queue_position: view.queue_position,
             since: view.since,
             last_answer_ms: view.last_answer_ms,
+            unreceived_stop: view.unreceived_stop.map(|id| json!({ "restriction": id })),
         }
     }
 

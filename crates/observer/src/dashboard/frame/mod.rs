@@ -2,6 +2,7 @@
 
 mod alarms;
 mod export;
+mod obstacles;
 mod occupancies;
 mod responses;
 mod switches;
@@ -21,6 +22,7 @@ use vumara_execution::StateMachine;
 use vumara_protocol::{BatchId, DeviceClass};
 
 use super::clock::ClockSamples;
+use super::interface::mark_permitted_links;
 use super::queue::Queues;
 use super::refusals::RefusedSegments;
 use super::trains::{
@@ -29,6 +31,7 @@ use super::trains::{
 };
 pub use alarms::ALARM_RETENTION_MS;
 use alarms::{FencedReport, Occupancies};
+use obstacles::RestrictionIndex;
 pub use occupancies::OccupancyTracker;
 use switches::PendingCommands;
 pub use switches::SwitchCounts;
@@ -53,6 +56,8 @@ struct TrainView {
     reply: Option<TrainReply>,
     /// Whether its last reply, also that to an open, has told it of its removal.
     is_removal_told: bool,
+    /// A stop that `reply` lacks.
+    unreceived_stop: Option<RestrictionId>,
 }
 
 impl TrainView {
@@ -76,7 +81,7 @@ pub struct Frame {
     /// Per train a little-endian `u32`, its front segment times 8 plus its state. Then a byte per block.
     pub map: Bytes,
     /// As in [`super::interface::AreaRailway`].
-    pub link_flags: Bytes,
+    link_flags: Bytes,
     pub switch_counts: SwitchCounts,
     controls_switches: bool,
     pending_commands: PendingCommands,
@@ -86,6 +91,7 @@ pub struct Frame {
     report_max_age_ms: u64,
     permission_lifetime_ms: u64,
     holders: Vec<Option<Holder>>,
+    restriction_index: RestrictionIndex,
     queues: Queues,
     occupancies: Occupancies,
     /// By block, or empty without fences.
@@ -134,6 +140,7 @@ impl Frame {
                 state.last_batch().time_ms,
                 previous.map(|it| &it.pending_commands),
             ),
+            restriction_index: RestrictionIndex::new(&layout, &snapshot),
             queues: Queues::new(&layout, &snapshot.tickets),
             occupancies: Occupancies::default(),
             fenced_reports: FencedReport::collect(&snapshot, previous, &tracker),
@@ -168,6 +175,16 @@ impl Frame {
         alarms.sort();
         frame.overview = frame.build_overview(&alarms);
         Ok(frame)
+    }
+
+    /// Returns the response of `/api/link-flags`.
+    pub fn encode_link_flags(&self) -> Bytes {
+        let mut flags = self.link_flags.to_vec();
+        flags.resize(self.layout.segment_count() as usize / 2, 0);
+        for (view, record) in self.trains.iter().zip(&self.snapshot.trains) {
+            mark_permitted_links(&mut flags, &record.path, view.condition.permitted_count);
+        }
+        flags.into()
     }
 
     pub fn count_trains(&self) -> TrainCounts {
@@ -247,7 +264,7 @@ impl Frame {
             }
             reason => reason,
         };
-        // The rules name a passing train first, although the clamp will still be there after it.
+        // A reply names the first obstacle, which can be a passing train.
         let mut queue_position = self.queues.compute_position(train);
         if let Some(
             Reason::Held { .. }
@@ -255,14 +272,22 @@ impl Frame {
             | Reason::AwaitingClear { .. }
             | Reason::Clamped { .. },
         ) = condition.obstruction
-            && let Some(block) = self
-                .find_ticket(train)
-                .and_then(|it| self.find_opposed_clamp(it))
+            && let Some(ticket) = self.find_ticket(train)
         {
-            if condition.reason == condition.obstruction {
-                condition.reason = Some(Reason::Clamped { block });
+            let clamp = (self.find_opposed_clamp(ticket)).map(|block| Reason::Clamped { block });
+            // A stop ends no wait for another train.
+            let restriction = (self.find_restricted_entry(ticket))
+                .filter(|_| condition.state != TrainState::Stopped);
+            let holder = previous.and_then(|it| self.find_standing_holder(ticket, it));
+            if clamp.is_some() {
+                queue_position = 0;
             }
-            (condition.obstruction, queue_position) = (Some(Reason::Clamped { block }), 0);
+            if condition.reason == condition.obstruction {
+                let cause = clamp.as_ref().or(restriction.as_ref()).or(holder.as_ref());
+                condition.reason = cause.cloned().or(condition.reason);
+            }
+            // A standing holder can be part of a cycle, which outlasts the restriction.
+            condition.obstruction = clamp.or(holder).or(restriction).or(condition.obstruction);
         }
         condition.reason = condition.reason.map(explain_reason);
         condition.obstruction = condition.obstruction.map(explain_reason);
@@ -304,6 +329,7 @@ impl Frame {
             queue_position,
             since,
             is_removal_told,
+            unreceived_stop: self.find_unreceived_stop(train, reply.as_ref()),
             last_answer_ms,
             reply,
         })
@@ -341,11 +367,6 @@ impl Frame {
     fn find_ticket(&self, train: TrainId) -> Option<&Ticket> {
         let tickets = &self.snapshot.tickets;
         Some(&tickets[tickets.binary_search_by_key(&train, |it| it.train).ok()?])
-    }
-
-    fn find_block_stop(&self, block: BlockId) -> Option<RestrictionId> {
-        let mut records = self.snapshot.restrictions.iter();
-        Some(records.find(|record| is_block_stop(record, block))?.id)
     }
 
     /// Returns whether `segment` starts at a border.

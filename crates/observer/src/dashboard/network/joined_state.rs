@@ -10,15 +10,15 @@ use hyper::body::Bytes;
 use serde_json::{Value, json};
 use vumara_authority::{BlockId, TrainId};
 
-use super::closures::PendingClosures;
 use super::health::AreaHealth;
 use super::joined_layout::{JoinedLayout, RESTRICTIONS_PER_AREA};
 use super::joined_train::{AreaState, JoinedTrain, TrainJoiner};
 use super::occupancies::BorderOccupancies;
+use super::orders::Orders;
 use super::poller::AreaView;
 use crate::dashboard::http::{BINARY, Content, Refusal, Site, TEXT, encode_json, parse_index};
-use crate::dashboard::interface::{AreaRailway, DEAD, hash_names};
-use crate::dashboard::trains::{TrainGraph, compute_length_ahead_m};
+use crate::dashboard::interface::{AreaRailway, DEAD, hash_names, mark_permitted_links};
+use crate::dashboard::trains::{TrainGraph, TrainState, compute_length_ahead_m};
 use crate::dashboard::{MAX_LIST_LENGTH, MAX_LISTED_RESTRICTION_COUNT, STALE_AGE_MS};
 
 /// In descending order of urgency. A kind of a later release comes first.
@@ -51,7 +51,7 @@ pub struct JoinedState {
     occupancies: BorderOccupancies,
     /// The kinds of their alarms that no area lists.
     border_alarms: BTreeMap<BlockId, &'static str>,
-    pending_closures: PendingClosures,
+    orders: Orders,
 }
 
 /// No area's name of a train is known to be the newest, so it has all of them.
@@ -120,7 +120,7 @@ impl JoinedState {
             previous.map_or(&BorderOccupancies::default(), |it| &it.occupancies),
         );
         let border_alarms = occupancies.raise_alarms(&mut block_flags);
-        let pending_closures = PendingClosures::new(&layout, &areas);
+        let orders = Orders::new(&layout, &areas, &trains);
         let graph = TrainGraph::new(trains.iter().map(|train| train.node).collect(), time_ms);
         let map = [graph.encode_positions(), block_flags].concat().into();
         Self {
@@ -136,12 +136,17 @@ impl JoinedState {
             map,
             occupancies,
             border_alarms,
-            pending_closures,
+            orders,
         }
     }
 
     pub fn get_age(&self) -> Duration {
         self.joined_at.elapsed()
+    }
+
+    /// Returns an area of which nothing is known, not even how many trains it has.
+    fn find_unreported_area(&self) -> Option<usize> {
+        self.views.iter().position(|it| it.railway.is_none())
     }
 
     fn iter_live_areas(&self) -> impl Iterator<Item = (usize, &AreaRailway)> {
@@ -188,13 +193,8 @@ impl JoinedState {
     fn list_restrictions(&self) -> Value {
         let compute_rank = |area, restriction: &Value| match restriction["track"]["state"].as_str()
         {
-            _ if self
-                .pending_closures
-                .find_other_part(area, restriction)
-                .is_some() =>
-            {
-                2
-            }
+            _ if self.orders.find_gap(area, restriction).is_some() => 0,
+            _ if self.orders.find_other_track(area, restriction).is_some() => 2,
             None | Some("clear") => 3,
             Some("held") => 1,
             Some(_) => 0,
@@ -225,8 +225,11 @@ impl JoinedState {
 
     fn translate_restriction(&self, area: usize, restriction: &Value) -> Value {
         let mut translated = self.layout.translate_value(area, restriction);
-        if let Some(track) = self.pending_closures.find_other_part(area, restriction) {
-            translated["track"]["other_part"] = track;
+        if let Some(track) = self.orders.find_other_track(area, restriction) {
+            translated["track"]["other_part"] = track.clone();
+        }
+        if let Some(gap) = self.orders.find_gap(area, restriction) {
+            translated["gap"] = gap.clone();
         }
         translated
     }
@@ -255,12 +258,18 @@ impl JoinedState {
             flags.extend(railway.flat_map(|it| &it.link_flags));
             flags.resize(link_count, 0);
         }
+        for train in &self.trains {
+            mark_permitted_links(&mut flags, &train.path, train.summary.permitted_count);
+        }
         flags
     }
 
     fn summarize_train(&self, TrainId(train): TrainId) -> Value {
         let mut summary = json!(self.trains[train as usize].summary);
         (summary["train"], summary["name"]) = (json!(train), json!(self.train_names.get(&train)));
+        if let Some(stop) = self.orders.find_uncovered_stop(train) {
+            summary["uncovered_stop"] = stop.clone();
+        }
         summary
     }
 
@@ -274,6 +283,13 @@ impl JoinedState {
             .graph
             .build_overview(|train| self.summarize_train(train));
         railway["time_ms"] = json!(self.time_ms);
+        // An identifier that no area has seen is no stranded train.
+        let is_stranded = |it: &&JoinedTrain| {
+            it.summary.state == TrainState::Unknown && !it.reachable_areas.is_empty()
+        };
+        railway["unknown_count"] = json!(self.trains.iter().filter(is_stranded).count());
+        railway["has_unreported_area"] = json!(self.find_unreported_area().is_some());
+        railway["incomplete_count"] = json!(self.orders.count_gaps());
         railway["train_names_hash"] = json!(hash_names(&self.train_names));
         railway["has_link_flags"] =
             json!(self.iter_live_areas().any(|it| !it.1.link_flags.is_empty()));
@@ -310,6 +326,7 @@ impl JoinedState {
             path,
             detached_path,
             removing_areas,
+            reachable_areas,
             ..
         } = &self.trains[train.0 as usize];
         let permitted = path.iter().copied().take(summary.permitted_count);
@@ -322,6 +339,7 @@ impl JoinedState {
             "path": path,
             "detached_path": detached_path,
             "removing_areas": removing_areas,
+            "failed_areas": Vec::from_iter(reachable_areas.iter().filter(|&&it| !self.healths[it].is_live())),
             "authority_ahead_m": authority_ahead_m,
         });
         let mut parts = Vec::from_iter(self.iter_live_areas().filter_map(|(area, railway)| {
@@ -388,7 +406,10 @@ impl Site for JoinedState {
             }
             "/readyz" => return Err((StatusCode::SERVICE_UNAVAILABLE, "no area is live".into())),
             _ if let Some(index) = parse_index(path, "/api/trains/") => {
+                let describe_unknown =
+                    || Some(json!({ "unavailable_area": self.find_unreported_area()? }));
                 self.describe_train(TrainId(index))
+                    .or_else(describe_unknown)
             }
             _ if let Some(index) = parse_index(path, "/api/blocks/") => {
                 let block = BlockId(index);

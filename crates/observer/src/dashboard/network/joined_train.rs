@@ -1,5 +1,7 @@
 //! One train, from what each area knows of it.
 
+use std::collections::BTreeSet;
+
 use serde_json::{Value, json};
 use vumara_authority::{BlockId, Detection, HeldBlock, SegmentId};
 
@@ -27,6 +29,10 @@ pub struct JoinedTrain {
     pub detached_path: Vec<SegmentId>,
     /// The areas that have removed the train, or begun to, without telling it.
     pub removing_areas: Vec<usize>,
+    /// The areas in which it holds blocks or last did, and those beyond a border of its blocks.
+    pub reachable_areas: BTreeSet<usize>,
+    /// The areas that have removed it, or begun to.
+    pub stopping_areas: Vec<usize>,
 }
 
 /// An area's health, and its last railway, however old that is.
@@ -62,11 +68,13 @@ fn get_reason_kind(part: &TrainPart) -> Option<&str> {
     part.summary.reason.as_ref()?["kind"].as_str()
 }
 
+fn is_removed(part: &TrainPart) -> bool {
+    matches!(get_reason_kind(part), Some("removing" | "removed"))
+}
+
 /// A train that holds nothing in an area sends it no request, and keeps running until it is told.
 fn has_untold_removal(part: &TrainPart) -> bool {
-    matches!(get_reason_kind(part), Some("removing" | "removed"))
-        && part.path.is_empty()
-        && !part.is_removal_told
+    is_removed(part) && part.path.is_empty() && !part.is_removal_told
 }
 
 impl TrainJoiner<'_> {
@@ -95,6 +103,20 @@ impl TrainJoiner<'_> {
             .iter()
             .filter(|it| front.is_some() && has_untold_removal(it.1));
         train.removing_areas = untold.map(|it| it.0).collect();
+        train.stopping_areas =
+            Vec::from_iter(parts.iter().filter(|it| is_removed(it.1)).map(|it| it.0));
+        train.reachable_areas.extend(last_areas);
+        for &segment in train.path.iter().chain(&train.detached_path) {
+            let sides = [
+                self.layout.find_entry(segment),
+                self.layout.find_exit(segment),
+            ];
+            (train.reachable_areas).extend(sides.iter().flatten().map(|it| it.neighbour));
+            train.reachable_areas.insert(self.layout.find_area(segment));
+        }
+        train.summary.unreceived_stop = parts.iter().find_map(|&(area, part)| {
+            Some((self.layout).translate_value(area, part.summary.unreceived_stop.as_ref()?))
+        });
         train
     }
 

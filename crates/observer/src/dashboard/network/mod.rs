@@ -3,12 +3,12 @@
 //! One thread per area polls its observer, so an area that hangs delays no other. Requests join the
 //! newest reports. The page sees one railway, in which the areas' identifiers follow each other.
 
-mod closures;
 mod health;
 mod joined_layout;
 mod joined_state;
 mod joined_train;
 mod occupancies;
+mod orders;
 mod poller;
 mod validation;
 
