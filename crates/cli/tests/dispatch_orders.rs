@@ -431,3 +431,22 @@ fn closure_is_in_force_only_on_track_that_is_reported_clear() {
         assert_contains(&railway.run_dispatch("list", APPLIED), expected_text);
     }
 }
+
+#[test]
+fn closure_with_another_reason_is_no_repetition() {
+    let mut railway = Railway::start();
+    railway.run_dispatch("close B2 --id 40 --reason GangA", APPLIED);
+    for options in ["--reason GangB", ""] {
+        let output = railway.run_dispatch(&format!("close B2 --id 40 {options}"), REFUSED);
+        assert_contains(
+            &output,
+            r#"restriction 40 is another order, with reason="GangA""#,
+        );
+        assert!(
+            !output.contains("Already") && !output.contains("To lift"),
+            "{output}"
+        );
+    }
+    let output = railway.run_dispatch("close B2 --id 40 --reason GangA", REFUSED);
+    assert_contains(&output, "Already imposed 40");
+}

@@ -14,7 +14,7 @@
 //! first stops those blocks and the successors of retired ones. A further restriction, which takes
 //! the next `--id`, has the blocks that only the newer layout matches.
 //!
-//! Another dispatcher's restriction never counts as a part of an order. The parts of a closure are
+//! Another dispatcher's restriction, or one with another reason, never counts as a part of an order. The parts of a closure are
 //! checked one after another, including those that were `Already imposed`, and each states its own
 //! height. A restriction keeps the blocks of removed track, in case a later change restores it.
 //! `list` counts them, and `show-restriction` does not.

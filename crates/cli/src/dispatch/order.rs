@@ -8,6 +8,7 @@ use vumara_authority::{
     BlockId, Command, CommandRefusal, CommandReply, DispatcherId, MAX_RESTRICTION_BLOCK_COUNT,
     Restriction, RestrictionId, RestrictionKind, RestrictionSummary,
 };
+use vumara_config::OrderTag;
 use vumara_layout::{list_removed_blocks, list_successors};
 use vumara_observer::audit::get_restricted_blocks;
 
@@ -43,6 +44,8 @@ pub struct Progress {
     pub has_ambiguous_id: bool,
     /// The identifier that refused a part, and its owner, if that is another dispatcher.
     pub foreign_restriction: Option<(RestrictionId, DispatcherId)>,
+    /// The identifier that refused a part, and its reason, if that differs from the order's.
+    pub other_reason: Option<(RestrictionId, String)>,
     /// The errors of the selectors that match nothing now, and whose track is not all in the layout.
     pub selector_errors: Vec<String>,
 }
@@ -59,10 +62,15 @@ impl Progress {
             && matches!(&exchange.command, Command::Impose { id, .. } | Command::ImposeWithReason { id, .. } if self.ids.contains(id))
     }
 
+    /// Whether an identifier has a restriction that is proven to be another order's.
+    fn is_id_taken(&self) -> bool {
+        self.foreign_restriction.is_some() || self.other_reason.is_some()
+    }
+
     /// An order of one restriction that fails needs no more than its refusal or error.
     pub fn is_incomplete(&self) -> bool {
         match self.ids.len() {
-            _ if self.foreign_restriction.is_some() => true,
+            _ if self.is_id_taken() => true,
             0 => self.missing_count > 1 || self.has_ambiguous_id,
             _ if !self.selector_errors.is_empty() => true,
             _ => self.missing_count > 0 || self.is_area_unconfirmed,
@@ -167,8 +175,7 @@ impl Order {
                 },
             reply: CommandReply::Refused(CommandRefusal::IdentifierInUse),
             ..
-        }) = (session.exchanges.last())
-            .filter(|_| self.has_fixed_ids() && progress.foreign_restriction.is_none())
+        }) = (session.exchanges.last()).filter(|_| self.has_fixed_ids() && !progress.is_id_taken())
         else {
             return Ok(false);
         };
@@ -245,6 +252,10 @@ impl Order {
                             progress.foreign_restriction = Some((id, summary.owner));
                             return Ok(false);
                         }
+                        Some(_) if let Some(reason) = self.find_other_reason(session, id)? => {
+                            progress.other_reason = Some((id, reason));
+                            return Ok(false);
+                        }
                         Some((summary, stored)) if stored == restriction => {
                             if summary.kind == RestrictionKind::Closure
                                 && let Some(exchange) = session.exchanges.last_mut()
@@ -261,6 +272,20 @@ impl Order {
             progress.missing_count -= 1;
         }
         Ok(true)
+    }
+
+    /// Returns the reason of the restriction `id`, if that differs from the order's by more than its tag.
+    fn find_other_reason(
+        &self,
+        session: &mut Session,
+        id: RestrictionId,
+    ) -> Result<Option<String>> {
+        let own_text = OrderTag::split_reason(self.reason.as_deref().unwrap_or_default()).0;
+        let stored = session.fetch_restriction_details(id)?;
+        let stored_text = stored
+            .as_ref()
+            .map(|it| OrderTag::split_reason(&it.reason).0);
+        Ok(stored_text.filter(|&it| it != own_text).map(str::to_owned))
     }
 
     fn has_fixed_ids(&self) -> bool {

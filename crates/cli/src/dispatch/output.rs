@@ -109,6 +109,12 @@ impl Report<'_> {
                 describe_owner(owner)
             )
         }));
+        lines.extend(self.progress.other_reason.iter().map(|(id, reason)| {
+            format!(
+                "INCOMPLETE: restriction {} is another order, with reason={reason:?}. Its lift would end this one too. Choose another --id.",
+                id.0
+            )
+        }));
         match (self.progress.is_incomplete(), missing_count) {
             (true, 0) if !self.progress.selector_errors.is_empty() => {
                 lines.extend(self.progress.selector_errors.iter().map(|error| {

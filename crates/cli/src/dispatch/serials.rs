@@ -79,8 +79,7 @@ impl Session {
         Ok(None)
     }
 
-    /// Returns the restriction `id`, and adds its serial to `serials`.
-    pub fn read_restriction_details(
+    pub fn fetch_restriction_details(
         &mut self,
         id: RestrictionId,
     ) -> Result<Option<RestrictionDetails>, ClientError> {
@@ -88,7 +87,15 @@ impl Session {
         let CommandReply::RestrictionDetails { entries, .. } = self.send_query(&query)? else {
             return Ok(None);
         };
-        let details = entries.into_iter().find(|it| it.summary.id == id);
+        Ok(entries.into_iter().find(|it| it.summary.id == id))
+    }
+
+    /// Returns the restriction `id`, and adds its serial to `serials`.
+    pub fn read_restriction_details(
+        &mut self,
+        id: RestrictionId,
+    ) -> Result<Option<RestrictionDetails>, ClientError> {
+        let details = self.fetch_restriction_details(id)?;
         if let Some(details) = &details {
             (self.serials).insert(SerialObject::Restriction(id), details.serial);
         }
