@@ -280,6 +280,21 @@ fn stop_is_incomplete_if_its_name_has_moved_to_another_area() {
         assert!(text.contains("\"B0\" is a block of area-1"), "{text}");
     }
     west.run_json("stop B0", 0, "not_concerned applied");
+
+    // This file has no keys for area 1.
+    let key_file = network.directories[0].get_dispatcher_key_file(0);
+    fs::remove_file(&key_file).unwrap();
+    let options = format!(
+        "--cluster area-0 --dispatcher 0 --output {}",
+        key_file.display()
+    );
+    let text = run_command(&network, &format!("keys issue {options}"));
+    assert!(text.starts_with("Wrote"), "{text}");
+    let text = run_outdated_console("stop B0", 5);
+    assert!(
+        text.contains("NOT CHECKED: a change may have given area-1"),
+        "{text}"
+    );
 }
 
 /// Adds a block to the far end of area 0, and returns its segment that leads to the others.

@@ -160,7 +160,15 @@ fn stop_reaches_an_area_that_has_declared_its_route_since() {
     for area in ["area-1", "area-2"] {
         fs::remove_file(directory.join(area).join("changes.bin")).unwrap();
     }
-    Console(&network, 0, 0).run_json("stop --route R", 0, "applied applied not_concerned");
+    let west = Console(&network, 0, 0);
+    let stop = west.run_json("stop --route R", 0, "applied applied not_concerned");
+    let unchecked = [0, 1, 2].map(|area| stop["areas"][area]["is_unchecked"] == true);
+    assert_eq!(unchecked, [false, false, true], "{stop}");
+    let text = west.run_text("stop --route R", 0);
+    assert!(
+        text.contains("NOT CHECKED: a change may have given area-2"),
+        "{text}"
+    );
 }
 
 #[test]

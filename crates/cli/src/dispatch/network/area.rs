@@ -19,7 +19,7 @@ use crate::dispatch::selection::{Selection, find_block};
 use crate::dispatch::serials::SerialObject;
 use crate::dispatch::session::Session;
 
-/// The wait for an area without keys, which only a newer layout could make concerned.
+/// The wait for an area without a session, which only a newer layout could make concerned.
 const LAYOUT_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An order's selection in one area, and for each selector whether the stored layout matches it.
@@ -40,6 +40,8 @@ pub struct AreaConsole<'a, 'b> {
 pub struct AreaTask<'a> {
     files: AreaFiles<'a>,
     pub selection: Option<AreaSelection>,
+    /// For each selector, whether the order has applied it to this area.
+    pub selected: Vec<bool>,
     /// A copy of `selection` that outlasts the order, if it has routes.
     route_selection: Option<Selection>,
     session: Option<Session>,
@@ -54,6 +56,9 @@ impl<'a> AreaTask<'a> {
             route_selection: (selection.as_ref().map(|it| &it.selection))
                 .filter(|it| it.has_routes())
                 .cloned(),
+            selected: (selection.iter().flat_map(|it| &it.matches))
+                .copied()
+                .collect(),
             selection,
             session: None,
         }
@@ -88,8 +93,19 @@ impl<'a> AreaTask<'a> {
         layout.is_some_and(|it| find_block(it, name).is_ok())
     }
 
-    /// Loads the area's current layout, which needs keys.
-    pub fn update_layout(&mut self, order: &NetworkOrder<'_>) -> Result<()> {
+    /// Fails unless the console has the area's current layout afterwards.
+    pub fn verify_layout(&mut self, order: &NetworkOrder<'_>) -> Result<()> {
+        if self.session.is_none() {
+            let known =
+                (self.files.known.as_ref()).map_err(|error| anyhow::anyhow!("{error:#}"))?;
+            if is_layout_current(known.get_config(), LAYOUT_CHECK_TIMEOUT)? {
+                return Ok(());
+            }
+            anyhow::ensure!(
+                self.report.has_keys,
+                "its stored layout is outdated, so copy its changes.bin"
+            );
+        }
         let AreaConsole { session, known, .. } = self.open_console(order)?;
         known.update_layout(&mut session.console).map(drop)
     }
@@ -216,6 +232,7 @@ impl<'a> AreaTask<'a> {
             matches.fill(true);
         }
         let is_resolved = order.resolution.submit_matches(&matches);
+        self.selected.clone_from(&matches);
         let (is_concerned, report) = (matches.contains(&true), &mut self.report);
         match (opened, &self.files.known) {
             // Other areas have all the names. A pattern could match added track here too.

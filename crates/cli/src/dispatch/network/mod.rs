@@ -7,7 +7,7 @@ mod area;
 mod borders;
 mod files;
 mod lift;
-mod moved_names;
+mod newer_layouts;
 mod replacement;
 mod report;
 mod resolution;
@@ -28,7 +28,6 @@ use vumara_service::raise_open_file_limit;
 
 use self::area::{AreaSelection, AreaTask};
 use self::files::{AreaFiles, load_areas};
-use self::moved_names::StoredNames;
 use self::report::AreaReport;
 use self::resolution::Resolution;
 use self::summary::{Summary, is_confined};
@@ -102,17 +101,18 @@ pub fn run(
             print_text(report.format_new_text());
         }
     };
-    let stored_names = StoredNames::read(&order.action, &tasks);
     let lift_refusal = execute_order(&order, &mut tasks, &mut print_report)?;
-    let route_warnings = match order.action {
-        Action::Stop(_) | Action::Close(_) | Action::LimitSpeed { .. } => Vec::from_iter(
-            tasks
-                .iter_mut()
-                .flat_map(AreaTask::describe_interrupted_routes),
-        ),
-        _ => Vec::new(),
-    };
-    let name_warnings = stored_names.describe_moved_names(&order, &mut tasks);
+    let mut warnings = Vec::new();
+    if let Action::Stop(_) | Action::Close(_) | Action::LimitSpeed { .. } = order.action
+        && order.resolution.find_unmatched_index().is_none()
+    {
+        let interrupted = tasks
+            .iter_mut()
+            .flat_map(AreaTask::describe_interrupted_routes);
+        warnings.extend(interrupted.map(|it| (Status::Refused, it)));
+        warnings.extend(newer_layouts::check_newer_layouts(&order, &mut tasks));
+    }
+    warnings.extend(origin_warning.map(|it| (Status::Unknown, it)));
     let mut reports = Vec::from_iter(tasks.into_iter().map(AreaTask::into_report));
     reports.iter_mut().for_each(print_report);
     if let Some(index) = order.resolution.find_unmatched_index() {
@@ -131,12 +131,8 @@ pub fn run(
     (summary.lines).extend(
         (order.tag.as_ref()).and_then(|it| tags::describe_shortened_reason(&order.action, it)),
     );
-    for warning in route_warnings.into_iter().chain(name_warnings) {
-        summary.status = summary.status.max(Status::Refused);
-        summary.lines.push(warning);
-    }
-    if let Some(warning) = origin_warning {
-        summary.status = summary.status.max(Status::Unknown);
+    for (status, warning) in warnings {
+        summary.status = summary.status.max(status);
         summary.lines.push(warning);
     }
     print_text(match arguments.json {

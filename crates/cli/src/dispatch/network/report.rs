@@ -45,6 +45,8 @@ pub struct AreaReport<'a> {
     /// What follows from the replies, and who must act.
     pub notes: Vec<String>,
     pub error: Option<String>,
+    /// Why a newer layout may have selected track, although the area is not concerned.
+    pub unchecked_cause: Option<String>,
     /// The restrictions that the order has in this area.
     pub restrictions: Vec<(RestrictionId, Option<Serial>)>,
     /// The identifiers of a `lift` that this area has accounted for.
@@ -80,6 +82,7 @@ impl<'a> AreaReport<'a> {
             document: json!({"results": []}),
             notes: Vec::new(),
             error: None,
+            unchecked_cause: None,
             restrictions: Vec::new(),
             found_ids: Vec::new(),
             location: None,
@@ -146,6 +149,9 @@ impl<'a> AreaReport<'a> {
         document["notes"] = json!(self.notes);
         if let Some(error) = &self.error {
             document["error"] = json!(error);
+        }
+        if self.unchecked_cause.is_some() {
+            document["is_unchecked"] = json!(true);
         }
         if let Some(location) = &self.location {
             document["held_block_names"] = json!(location.list_block_names());
