@@ -450,3 +450,24 @@ fn closure_with_another_reason_is_no_repetition() {
     let output = railway.run_dispatch("close B2 --id 40 --reason GangA", REFUSED);
     assert_contains(&output, "Already imposed 40");
 }
+
+#[test]
+fn yield_names_the_order_that_it_ends_and_the_train_that_refuses_it() {
+    let mut railway = Railway::start();
+    for _ in 0..2 {
+        let output = railway.run_dispatch("yield 0 B2", APPLIED);
+        assert!(!output.contains("earlier order"), "{output}");
+    }
+    for (command, expected_code, expected) in [
+        ("yield 0 B5 --to 1", APPLIED, "earlier order: yield 0 B2."),
+        (
+            "yield 1 B5 --to 0",
+            APPLIED,
+            "earlier order: yield 0 --to 1 B5.",
+        ),
+        ("yield 0 B2 --to 9", REFUSED, "That is train 9."),
+        ("yield 8 B2 --to 1", REFUSED, "That is train 8."),
+    ] {
+        assert_contains(&railway.run_dispatch(command, expected_code), expected);
+    }
+}

@@ -184,6 +184,14 @@ fn send_with_details(
             return Ok(session.send_with_serial(command, serial)?);
         }
     }
+    if let Command::Yield {
+        train,
+        block,
+        leader,
+    } = command
+    {
+        return Ok(session.send_yield(train, block, leader)?);
+    }
     if let Command::BeginRemoval { train } = command {
         session.send_command(command)?;
         if *session.get_last_reply() == CommandReply::Applied {

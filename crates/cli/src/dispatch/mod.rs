@@ -61,6 +61,7 @@ mod serials;
 mod session;
 mod shown_serials;
 mod switches;
+mod yields;
 
 pub use self::order::RANDOM_IDS;
 

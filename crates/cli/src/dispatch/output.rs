@@ -48,6 +48,7 @@ impl Report<'_> {
             .flat_map(|(exchange, track)| {
                 let mut lines = self.describe_exchange(exchange, track.map(|it| it.reply));
                 lines.extend(self.describe_switches(exchange));
+                lines.extend(self.describe_yield(exchange));
                 let mut summary_index = 0;
                 if let Some(summary) = &exchange.earlier_closure {
                     summary_index = lines.len();

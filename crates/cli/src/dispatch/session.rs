@@ -6,6 +6,7 @@ use vumara_protocol::AnswerCertificate;
 
 use super::serials::Serials;
 use super::switches::SwitchDetails;
+use super::yields::YieldParty;
 use crate::console::Console;
 
 pub struct Exchange {
@@ -18,6 +19,7 @@ pub struct Exchange {
     pub earlier_closure: Option<RestrictionSummary>,
     /// Those of the queried block or train.
     pub switches: Vec<SwitchDetails>,
+    pub yield_parties: Vec<YieldParty>,
 }
 
 pub struct Session {
@@ -80,6 +82,7 @@ impl Session {
             stored_blocks: None,
             earlier_closure: None,
             switches: Vec::new(),
+            yield_parties: Vec::new(),
         });
     }
 
