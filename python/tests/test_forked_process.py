@@ -45,7 +45,12 @@ def test_forked_process_gets_errors_and_leaves_the_parent_running(tmp_path):
         )
         train = gateway.add_train(1)
         query = commands.ShowTrain(0)
+        key_file = railway.directory / "west/devices/dispatcher-1.keys"
+        keys = vumara.load_network_keys(key_file, railway.network)
+        network_dispatcher = stack.enter_context(vumara.NetworkDispatcher(railway.network, keys))
+        network_dispatcher.broadcast_command(query, TIMEOUT_S)
         calls = [
+            lambda: network_dispatcher.stop_all(1),
             gateway.poll,
             lambda: gateway.add_dispatcher(1),
             lambda: gateway.wait_for_answers(sensor),
@@ -64,10 +69,10 @@ def test_forked_process_gets_errors_and_leaves_the_parent_running(tmp_path):
             for call in calls:
                 with pytest.raises(vumara.ForkedProcessError, match="create it after the fork"):
                     call()
-            for client in (gateway, network_train):
+            for client in (gateway, network_train, network_dispatcher):
                 client.close()
 
-        selectors = [gateway._selector, network_train._selector]
+        selectors = [gateway._selector, network_train._selector, network_dispatcher._selector]
         expected = list(map(list_registrations, selectors))
         assert all(expected)
         check_in_child(use_and_close_clients)

@@ -28,6 +28,7 @@ from .device import Clock
 from .dispatcher import Dispatcher, may_lack_reports
 from .errors import ConfigError, RecoveredError, VumaraError
 from .network import Network
+from .owner_process import OwnerProcess
 from .train_location import is_train_confined
 
 _T = TypeVar("_T")
@@ -244,7 +245,7 @@ class NetworkDispatcher:
                 f"keys has device_counts={counts}, expected one dispatcher in some of"
                 f" {len(network.areas)} areas"
             )
-        self.network, self._keys, self._clock = network, keys, clock
+        self.network, self._keys, self._clock = network, keys, OwnerProcess().guard_clock(clock)
         self._selector = selectors.DefaultSelector()
         self._consoles: dict[int, _AreaConsole] = {}
         # By area, as of its last result.

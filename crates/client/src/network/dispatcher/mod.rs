@@ -18,7 +18,6 @@ use self::area_session::AreaSession;
 pub use self::area_session::{AreaResult, AreaStatus};
 use super::location::{Holding, is_train_confined};
 use super::{NetworkKeys, NetworkServiceConfig};
-use crate::SessionStatus::{KeysRevoked, LayoutMismatch};
 use crate::owner_process::OwnerProcess;
 use crate::{ClientError, DispatcherClient, Micros, read_monotonic_us};
 
@@ -68,6 +67,7 @@ impl Call {
 pub struct NetworkDispatcherClient {
     config: NetworkServiceConfig,
     keys: NetworkKeys,
+    owner: OwnerProcess,
     /// By area.
     clients: Vec<Option<DispatcherClient>>,
     /// Those of the restrictions that this client has imposed, until it has lifted them.
@@ -81,6 +81,7 @@ impl NetworkDispatcherClient {
             clients: config.services.iter().map(|_| None).collect(),
             config: config.clone(),
             keys,
+            owner: OwnerProcess::current(),
             serials: BTreeMap::new(),
         }
     }
@@ -305,10 +306,13 @@ impl NetworkDispatcherClient {
     ) -> AreaResults {
         let create_result = |area| (area, AreaResult::new(AreaStatus::NotAuthorized, None));
         let mut results = AreaResults::from_iter(areas.into_iter().map(create_result));
-        let (services, all_keys) = (&self.config.services, &self.keys);
+        let (services, all_keys, owner) = (&self.config.services, &self.keys, self.owner);
         let max_open_count = (getrlimit(Resource::Nofile).current)
             .map_or(usize::MAX, |it| (it / FILES_PER_AREA).max(1) as usize);
         let serve_area = |area: AreaId, slot: &mut Option<DispatcherClient>| {
+            if let Err(error) = owner.check_current() {
+                return AreaResult::new(AreaStatus::NotSent, Some(error.into()));
+            }
             let (service, keys) = (&services[area.index()], &all_keys[&area]);
             slot.take_if(|it| matches!(it.get_session_status(), KeysRevoked | LayoutMismatch));
             slot.take_if(|it| call.is_stop && !it.has_session());
