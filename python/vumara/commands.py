@@ -502,7 +502,7 @@ RestrictionKind: TypeAlias = ClosureKind | StopBlocksKind | StopTrain | StopAll 
 
 
 class RestrictionSummary(Record):
-    """A closure `is_in_force` only if each of its blocks has no holder and a fresh clear report."""
+    """A closure `is_in_force` only if its blocks are clear, and have no holder or passage."""
 
     id: U32
     owner: U32

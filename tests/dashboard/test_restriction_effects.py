@@ -13,6 +13,7 @@ from dashboard_support import (
     register_trains,
     report_states,
     request_path,
+    run_vumara,
     wait_until,
     with_long_lifetimes,
 )
@@ -113,3 +114,17 @@ def test_a_stop_between_other_tracks_is_visible_at_every_zoom(cluster, page, blo
         expect(page.locator("#restrictions li")).to_have_count(1)
         page.evaluate("() => new Promise(requestAnimationFrame)")
         assert page.evaluate(COUNT_PIXELS, STOP_COLOR) >= 25, f"scale={scale}"
+
+
+@with_long_lifetimes
+def test_a_closure_is_not_in_force_while_a_passage_admits_a_train(cluster, page):
+    row = page.locator("#restrictions li")
+    with cluster.connect_client() as client:
+        report_states(client, {2: client.add_sensor(2)}, {2: SensorState.CLEAR})
+        run_vumara(cluster, "dispatch", "close", "Tunnel", "--id=40", "--timeout-s=60")
+        expect(row).to_contain_text("In force")
+        passage = ["permit-passage", "1", "--speed-kmh=40", "--closure=40", "Tunnel"]
+        for dispatcher, status in [(0, 4), (1, 0)]:
+            options = [f"--dispatcher={dispatcher}", "--timeout-s=60"]
+            run_vumara(cluster, "dispatch", *passage, *options, expected_status=status)
+        expect(row).to_contain_text("NOT IN FORCE: a passage admits train 1 to Tunnel")

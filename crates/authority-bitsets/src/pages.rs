@@ -1,13 +1,13 @@
 //! Summaries of restrictions, and the queries that return a page.
 
 use crate::BitsetAuthority;
-use crate::mask::filter_bits;
+use crate::mask::{filter_bits, has_bit};
 use crate::planes::Plane;
 use crate::restrictions::{Entry, count_blocks};
 use crate::snapshot::build_proposal;
 use vumara_authority::{
-    CommandHeader, CommandReply, ReasonEntry, RestrictionDetails, RestrictionId, RestrictionKind,
-    RestrictionSummary, TrainEntry, TrainId, build_page,
+    BlockId, CommandHeader, CommandReply, ReasonEntry, RestrictionDetails, RestrictionId,
+    RestrictionKind, RestrictionSummary, TrainEntry, TrainId, build_page,
 };
 
 impl BitsetAuthority {
@@ -28,13 +28,23 @@ impl BitsetAuthority {
             let is_fresh = |bit: usize| self.clear_dates_ms[index * 64 + bit] >= oldest_ms;
             filter_bits(word & get_word(Plane::ReportedClear) & !claimed, is_fresh) == word
         };
+        let is_covered = |block: BlockId| {
+            let position = entry
+                .words
+                .binary_search_by_key(&(block.index() / 64), |it| it.0);
+            position.is_ok_and(|it| has_bit(entry.words[it].1, block.index() % 64))
+        };
+        let mut passages = (self.passage_trains.iter())
+            .flat_map(|train| self.trains[train.0 as usize].list_passages());
         RestrictionSummary {
             id,
             owner: entry.owner,
             kind: entry.kind,
             block_count: count_blocks(&entry.words) as u16,
             is_in_force: entry.kind != RestrictionKind::Closure
-                || (existing.peek().is_some() && existing.all(is_vacant)),
+                || (existing.peek().is_some()
+                    && existing.all(is_vacant)
+                    && !passages.any(|it| it.closure == Some(id) && is_covered(it.block))),
         }
     }
 

@@ -105,13 +105,20 @@ pub fn summarize_restriction(
         state.find_holder(block).is_none()
             && read_detection(state, header, block) == Detection::Clear
     };
+    let may_enter = |train| {
+        (state.trains.get_record(train).passages.iter()).any(|passage| {
+            passage.closure == Some(record.id) && blocks.binary_search(&passage.block).is_ok()
+        })
+    };
     RestrictionSummary {
         id: record.id,
         owner: record.owner,
         kind,
         block_count: blocks.len() as u16,
         is_in_force: kind != RestrictionKind::Closure
-            || (existing_blocks.peek().is_some() && existing_blocks.all(is_free)),
+            || (existing_blocks.peek().is_some()
+                && existing_blocks.all(is_free)
+                && !state.trains.iter_exempt_trains(record.id).any(may_enter)),
     }
 }
 

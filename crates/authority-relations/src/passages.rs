@@ -108,6 +108,12 @@ impl Passages {
         }
     }
 
+    /// Returns the block of each passage whose `closure` is `id`.
+    pub fn select_exempt_blocks(&self, id: RestrictionId) -> impl Iterator<Item = BlockId> {
+        let keys = (id, TrainId(0), BlockId(0))..=(id, TrainId(u32::MAX), BlockId(u32::MAX));
+        self.exempts.range(keys).map(|&(_, _, block)| block)
+    }
+
     /// Sets `closure` to none in every passage in which it is `id`.
     pub fn clear_closure(&mut self, id: RestrictionId) {
         let keys = (id, TrainId(0), BlockId(0))..=(id, TrainId(u32::MAX), BlockId(u32::MAX));

@@ -321,7 +321,10 @@ impl Database {
             kind,
             block_count: blocks.len() as u16,
             is_in_force: kind != RestrictionKind::Closure
-                || (existing.peek().is_some() && existing.all(is_vacant)),
+                || (existing.peek().is_some()
+                    && existing.all(is_vacant)
+                    && (self.passages.select_exempt_blocks(record.id))
+                        .all(|block| blocks.binary_search(&block).is_err())),
         }
     }
 }

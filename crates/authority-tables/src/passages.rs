@@ -32,6 +32,18 @@ impl PassageTable {
         find_passage(self.get_row(train), block)
     }
 
+    /// Returns whether a passage on one of the ascending `blocks` has the closure `id`.
+    pub fn has_exemption(&self, id: RestrictionId, blocks: &[BlockId]) -> bool {
+        for row in self.rows.values() {
+            for passage in row.iter() {
+                if passage.closure == Some(id) && blocks.binary_search(&passage.block).is_ok() {
+                    return true;
+                }
+            }
+        }
+        false
+    }
+
     /// Returns the train whose passage on `block` has `is_handover`.
     pub fn get_receiver(&self, block: BlockId) -> Option<TrainId> {
         self.receivers.get(&block).copied()

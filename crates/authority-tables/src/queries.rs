@@ -19,7 +19,8 @@ impl Tables {
         let mut is_in_force = true;
         let (kind, block_count) = match record.restriction {
             Restriction::Closure { ref blocks } => {
-                is_in_force = self.is_closure_in_force(header, blocks);
+                is_in_force = self.is_closure_in_force(header, blocks)
+                    && !self.passages.has_exemption(record.id, blocks);
                 (RestrictionKind::Closure, blocks.len())
             }
             Restriction::StopBlocks { ref blocks } => (RestrictionKind::StopBlocks, blocks.len()),

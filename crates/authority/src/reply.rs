@@ -375,7 +375,7 @@ pub struct RestrictionSummary {
     pub kind: RestrictionKind,
     /// The length of its block list, or 0 if it has none.
     pub block_count: u16,
-    /// False only for a closure whose track has a holder, is not reported clear, or is all retired.
+    /// False only for a closure whose track has a holder or a passage into it, is not reported clear, or is all retired.
     pub is_in_force: bool,
 }
 

@@ -2,10 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
-use vumara_authority::{BlockId, Detection};
+use vumara_authority::{BlockId, Detection, Passage, RestrictionId, TrainId};
 
 /// The state of a closure's live blocks at one height. It is in force only if `Clear`.
-/// The variants are in descending order of precedence, and each names the lowest such block.
+/// The first three variants are in descending order of precedence, and each names the lowest such block.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize,
 )]
@@ -22,6 +22,9 @@ pub enum TrackState {
     Clear,
     /// Every block is retired, so no sensor reports on the track.
     Retired,
+    /// It would be `Clear`, but an unused passage admits `train` to `block`. Consoles of 0.5.0 cannot
+    /// decode this, so a reply has `Clear`, and its reader calls [`Self::apply_passages`].
+    Passage { train: TrainId, block: BlockId },
 }
 
 impl TrackState {
@@ -36,5 +39,24 @@ impl TrackState {
                 Detection::Clear => Self::Clear,
             });
         states.min().unwrap_or(Self::Retired)
+    }
+
+    /// Replaces `Clear` if one of `passages` admits its train to the closure `id`, whose live `blocks` ascend.
+    pub fn apply_passages(
+        self,
+        id: RestrictionId,
+        blocks: &[BlockId],
+        passages: &[Passage],
+    ) -> Self {
+        let admits =
+            |it: &&Passage| it.closure == Some(id) && blocks.binary_search(&it.block).is_ok();
+        match self {
+            Self::Clear
+                if let Some(&Passage { train, block, .. }) = passages.iter().find(admits) =>
+            {
+                Self::Passage { train, block }
+            }
+            _ => self,
+        }
     }
 }

@@ -471,3 +471,26 @@ fn yield_names_the_order_that_it_ends_and_the_train_that_refuses_it() {
         assert_contains(&railway.run_dispatch(command, expected_code), expected);
     }
 }
+
+#[test]
+fn closure_is_not_in_force_while_a_passage_admits_a_train() {
+    let mut railway = Railway::start();
+    railway.run_dispatch("close B2 --id 40", APPLIED);
+    let passage = "permit-passage 1 --speed-kmh 40 --closure 40 B2";
+    railway.run_dispatch(passage, AWAITING_CONFIRMATION);
+    railway.run_dispatch(&format!("--dispatcher 1 {passage}"), APPLIED);
+    let wait_for_text = |railway: &mut Railway, command: &str, expected: &str| {
+        wait_until(expected, || {
+            railway.report_state(CONTESTED_BLOCK, SensorState::Clear);
+            railway.run_dispatch(command, APPLIED).contains(expected)
+        });
+    };
+    let expected =
+        "NOT IN FORCE: a passage admits train 1 to block B2, until `withdraw-on-sight 1`";
+    wait_for_text(&mut railway, "show-restriction 40", expected);
+    assert_contains(&railway.run_dispatch("list", APPLIED), "NOT IN FORCE");
+    railway.run_dispatch("withdraw-on-sight 1", APPLIED);
+    for command in ["show-restriction 40", "list"] {
+        wait_for_text(&mut railway, command, ", in force");
+    }
+}

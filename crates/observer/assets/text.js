@@ -186,13 +186,14 @@ export class Describer {
 
   /** Whether a closure is in force, in the words of `vumara dispatch show-restriction`. `isPart` means that its order may lack other parts. */
   describeTrack(track, isPart) {
-    const { state, block, area } = track.other_part ?? track;
+    const { state, block, area, train } = track.other_part ?? track;
     // No link: the sentence changes with every report, and would take the focus with it.
     const name = createElement("bdi", "", this.layout.blockNames[block]);
     const prefix = track.other_part ? `Clear here, but in ${this.layout.areas[area].name} ` : "";
     switch (state) {
       case "clear": return isPart ? createElement("div", "muted", "Clear here") : createElement("div", "good", "In force");
       case "held": return createElement("div", "warning", `${prefix}NOT YET IN FORCE: `, name, " is held");
+      case "passage": return createElement("div", "warning", `${prefix}NOT IN FORCE: a passage admits train ${train} to `, name);
       case "occupied": return createElement("div", "critical", `${prefix}NOT PROTECTED: `, name, " is occupied");
       case "unknown": return createElement("div", "critical", `${prefix}NOT PROTECTED: `, name, " has no valid report");
       case "not_live": return createElement("div", "warning", `${prefix}UNKNOWN: that area is not live`);

@@ -1,13 +1,14 @@
 //! Checks whether closed track is empty. The rules know only holders, and a removed or
 //! unregistered train holds nothing.
 
-use vumara_authority::{BlockId, CommandReply, Layout, RestrictionKind};
+use vumara_authority::{
+    BlockId, Command, CommandReply, Layout, RestrictionId, RestrictionKind, TrainId,
+};
 use vumara_change::{ClusterReply, TrackState};
-use vumara_client::Certified;
+use vumara_client::{Certified, ClientError};
 use vumara_protocol::AnswerCertificate;
 
-use super::session::Exchange;
-use crate::console::Console;
+use super::session::{Exchange, Session};
 
 /// The result of [`check_closures`] for one exchange.
 pub enum ClosureCheck {
@@ -27,12 +28,12 @@ impl ClosureCheck {
 
 /// Returns one entry per exchange. Without `layout`, nothing is checked.
 pub fn check_closures(
-    console: &mut Console,
+    session: &mut Session,
     exchanges: &[Exchange],
     layout: Option<&Layout>,
 ) -> Vec<Option<ClosureCheck>> {
     let mut check_all = || {
-        let check = |it: &Exchange| check_closure(console, it, &it.list_blocks(layout?));
+        let check = |it: &Exchange| check_closure(session, it, &it.list_blocks(layout?));
         Vec::from_iter(exchanges.iter().map(check))
     };
     let checks = check_all();
@@ -47,7 +48,7 @@ pub fn check_closures(
 /// Asks for the state of the track if `exchange` imposed, repeated or showed a closure.
 /// `printed_blocks` are the blocks that the output lists for it.
 fn check_closure(
-    console: &mut Console,
+    session: &mut Session,
     exchange: &Exchange,
     printed_blocks: &[BlockId],
 ) -> Option<ClosureCheck> {
@@ -58,15 +59,55 @@ fn check_closure(
     if summary.kind != RestrictionKind::Closure {
         return None;
     }
+    let console = &mut session.console;
     let answer = console.client.check_closure(summary.id, console.timeout);
     Some(match answer {
         Ok(Certified {
             reply: ClusterReply::Closure { track, blocks },
             certificate,
-        }) if blocks == printed_blocks => {
-            let reply = track;
+        }) if blocks == printed_blocks
+            && let Ok(Some(reply)) = check_passages(session, summary.id, &blocks, track) =>
+        {
             ClosureCheck::Checked(Certified { reply, certificate }.into())
         }
         _ => ClosureCheck::Unchecked,
     })
+}
+
+/// Returns `track` with the passage that keeps the closure `id` from being in force, if there is one.
+/// Returns `None` if the closure is no longer in force for another cause.
+fn check_passages(
+    session: &mut Session,
+    id: RestrictionId,
+    blocks: &[BlockId],
+    track: TrackState,
+) -> Result<Option<TrackState>, ClientError> {
+    if track != TrackState::Clear
+        || (session.fetch_restriction_details(id)?).is_some_and(|it| it.summary.is_in_force)
+    {
+        return Ok(Some(track));
+    }
+    let mut next = Some(TrainId(0));
+    while let Some(first_train) = next
+        && let CommandReply::Trains {
+            entries,
+            next_train,
+        } = session.send_query(&Command::ListTrains { first_train })?
+    {
+        for train in entries
+            .iter()
+            .filter(|it| it.passage_count > 0)
+            .map(|it| it.train)
+        {
+            if let CommandReply::Passages { entries } =
+                session.send_query(&Command::ListPassages { train })?
+                && let state @ TrackState::Passage { .. } =
+                    track.apply_passages(id, blocks, &entries)
+            {
+                return Ok(Some(state));
+            }
+        }
+        next = next_train;
+    }
+    Ok(None)
 }

@@ -42,13 +42,13 @@ impl Execution {
         if failure.is_none() {
             session.read_own_serials(&progress.ids);
         }
-        let (console, exchanges) = (&mut session.console, mem::take(&mut session.exchanges));
+        let exchanges = mem::take(&mut session.exchanges);
         let layout = known.get_layout().filter(|_| failure.is_none());
-        let closure_checks = check_closures(console, &exchanges, layout);
+        let closure_checks = check_closures(session, &exchanges, layout);
         let prints_lifetime = prints_text && exchanges.iter().any(states_lifetime);
         Self {
             max_lifetime_ms: (prints_lifetime && failure.is_none())
-                .then(|| known.fetch_max_lifetime_ms(console))
+                .then(|| known.fetch_max_lifetime_ms(&mut session.console))
                 .flatten(),
             serials: mem::take(&mut session.serials),
             plan,

@@ -414,6 +414,11 @@ impl Report<'_> {
                 "NOT YET IN FORCE: a train still holds one of its blocks".to_owned()
             }
             (_, Some(TrackState::Clear)) => "in force".to_owned(),
+            (_, Some(TrackState::Passage { train, block })) => format!(
+                "NOT IN FORCE: a passage admits train {index} to block {}, until `withdraw-on-sight {index}`",
+                self.quote_names(&[block]),
+                index = train.0
+            ),
             (_, Some(TrackState::Retired)) => {
                 "NOT PROTECTED: all its blocks are retired".to_owned()
             }

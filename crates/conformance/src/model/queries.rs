@@ -120,6 +120,8 @@ impl Model {
                 && live_blocks.all(|&block| {
                     self.get_queried_detection(header, block) == Detection::Clear
                         && self.find_holder(block).is_none()
+                        && !(self.state.passages.iter())
+                            .any(|it| it.block == block && it.closure == Some(record.id))
                 }));
         RestrictionSummary {
             id: record.id,

@@ -93,6 +93,7 @@ macro_rules! for_all_vectors {
             stuck_sensor_is_passed_once
             passage_overrides_no_holder_and_no_early_clear
             train_registers_on_a_failed_sensor
+            closure_is_not_in_force_while_a_passage_admits_a_train
             engineering_train_enters_only_the_named_closure
             lift_ends_the_exemption_from_a_closure
             ceiling_outlasts_withdrawal_until_release

@@ -206,6 +206,37 @@ pub fn train_registers_on_a_failed_sensor(subject: Subject) {
     fixture.expect_request_refusal(1, &build_registration(&[10]), refuse_block(5));
 }
 
+/// Rule 13: an unused passage lets its train enter without a further command.
+pub fn closure_is_not_in_force_while_a_passage_admits_a_train(subject: Subject) {
+    let mut fixture = subject.start_line();
+    fixture.impose_restriction(4, close_blocks([5, 6]));
+    fixture.impose_restriction(7, close_blocks([6]));
+    let list_forces = |fixture: &mut Fixture| {
+        [4, 7].map(|id| {
+            let query = Command::ShowRestriction { id: RestrictionId(id) };
+            matches!(fixture.send_command(0, &query), CommandReply::Restriction { summary, .. } if summary.is_in_force)
+        })
+    };
+    for (block, closure, expected) in [
+        (6, None, [true, true]),
+        (5, Some(7), [true, true]),
+        (6, Some(7), [true, false]),
+        (6, Some(4), [false, true]),
+    ] {
+        fixture.confirm_command(&build_passage(1, [block], 15, closure, None));
+        assert_eq!(
+            list_forces(&mut fixture),
+            expected,
+            "block={block}, closure={closure:?}"
+        );
+    }
+    fixture.expect_applied(0, &withdraw_passages(1));
+    assert_eq!(list_forces(&mut fixture), [true, true]);
+    fixture.confirm_command(&build_passage(1, [5], 15, Some(4), None));
+    fixture.expect_applied(0, &lift_restriction(4));
+    assert!(fixture.impose_restriction(4, close_blocks([5])).is_in_force);
+}
+
 /// Rules 7, 13 and 20: other closures and other blocks stay closed.
 pub fn engineering_train_enters_only_the_named_closure(subject: Subject) {
     let mut fixture = subject.start_line();

@@ -72,6 +72,24 @@ impl Passages {
         }
     }
 
+    /// Whether a passage on `block` has the closure `id` at `position`, or `None` if that is uncertain.
+    pub fn has_exemption(
+        &self,
+        id: RestrictionId,
+        block: BlockId,
+        position: Position,
+    ) -> Option<bool> {
+        let mut result = (!self.is_unknown).then_some(false);
+        for passage in self.iter_on_block(block, position) {
+            match passage.names_closure(id, position) {
+                Some(true) if passage.is_certain(position) => return Some(true),
+                Some(false) => {}
+                _ => result = None,
+            }
+        }
+        result
+    }
+
     /// Iterates over the recorded passages that the input at `position` may find on `block`.
     pub fn iter_on_block(
         &self,

@@ -31,8 +31,8 @@ impl CommandCheck<'_> {
         (last.reply.as_ref().filter(|_| !may_be_removed)).map(trains::collect_path)
     }
 
-    /// Whether a closure of `blocks` may have `is_in_force`.
-    fn may_have_force(&self, blocks: &[BlockId], is_in_force: bool) -> bool {
+    /// Whether the closure `id` of `blocks` may have `is_in_force`.
+    fn may_have_force(&self, id: RestrictionId, blocks: &[BlockId], is_in_force: bool) -> bool {
         let Self {
             known_state,
             read_point,
@@ -45,6 +45,8 @@ impl CommandCheck<'_> {
                 .is_retired(block, read_point.position.height)
         };
         let has_holder = |block| known_state.has_holder(block, read_point.position);
+        let has_passage =
+            |block| (known_state.passages).has_exemption(id, block, read_point.position);
         let may_be = |block, detections: &[_]| {
             known_state
                 .sensors
@@ -57,11 +59,14 @@ impl CommandCheck<'_> {
             .peekable();
         match is_in_force {
             _ if existing.peek().is_none() => !is_in_force,
-            true => {
-                existing.all(|it| has_holder(it) != Some(true) && may_be(it, &[Detection::Clear]))
-            }
+            true => existing.all(|it| {
+                has_holder(it) != Some(true)
+                    && has_passage(it) != Some(true)
+                    && may_be(it, &[Detection::Clear])
+            }),
             false => existing.any(|it| {
                 has_holder(it) != Some(false)
+                    || has_passage(it) != Some(false)
                     || may_be(it, &[Detection::Occupied, Detection::Unknown])
             }),
         }
@@ -84,7 +89,9 @@ impl CommandCheck<'_> {
         let blocks = super::command_step::get_blocks(restriction).unwrap_or_default();
         (summary.owner, summary.kind, summary.block_count.into()) == (owner, kind, blocks.len())
             && match kind {
-                RestrictionKind::Closure => self.may_have_force(blocks, summary.is_in_force),
+                RestrictionKind::Closure => {
+                    self.may_have_force(summary.id, blocks, summary.is_in_force)
+                }
                 _ => summary.is_in_force,
             }
     }

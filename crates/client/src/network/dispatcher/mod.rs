@@ -18,6 +18,8 @@ use self::area_session::AreaSession;
 pub use self::area_session::{AreaResult, AreaStatus};
 use super::location::{Holding, is_train_confined};
 use super::{NetworkKeys, NetworkServiceConfig};
+use crate::SessionStatus::{KeysRevoked, LayoutMismatch};
+use crate::owner_process::OwnerProcess;
 use crate::owner_process::OwnerProcess;
 use crate::{ClientError, DispatcherClient, Micros, read_monotonic_us};
 

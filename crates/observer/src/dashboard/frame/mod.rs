@@ -387,10 +387,11 @@ impl Frame {
         let Restriction::Closure { blocks } = &record.restriction else {
             return None;
         };
-        Some(TrackState::evaluate(blocks.iter().map(|&block| {
+        let track = TrackState::evaluate(blocks.iter().map(|&block| {
             let has_holder = self.holders[block.index()].is_some();
             (block, has_holder, self.get_fresh_detection(block))
-        })))
+        }));
+        Some(track.apply_passages(record.id, blocks, &self.snapshot.passages))
     }
 
     fn get_detection(&self, block: BlockId) -> Detection {

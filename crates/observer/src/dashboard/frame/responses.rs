@@ -28,7 +28,7 @@ impl Urgency {
     fn new(track: Option<TrackState>) -> Self {
         match track {
             None | Some(TrackState::Clear) => Self::InForce,
-            Some(TrackState::Held { .. }) => Self::HeldClosure,
+            Some(TrackState::Held { .. } | TrackState::Passage { .. }) => Self::HeldClosure,
             Some(_) => Self::UnprotectedClosure,
         }
     }

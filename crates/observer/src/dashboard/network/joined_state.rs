@@ -196,7 +196,7 @@ impl JoinedState {
             _ if self.orders.find_gap(area, restriction).is_some() => 0,
             _ if self.orders.find_other_track(area, restriction).is_some() => 2,
             None | Some("clear") => 3,
-            Some("held") => 1,
+            Some("held" | "passage") => 1,
             Some(_) => 0,
         };
         let entries = self.iter_entries(|it| &it.restrictions);
