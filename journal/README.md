@@ -55,6 +55,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [stored-sessions](stored-sessions.md): which journey a network train's files belong to.
 - [late-opens](late-opens.md): how a network train avoids fencing its successor.
 - [continental-network](continental-network.md): the traffic of 12 areas, and their runs on separate machines.
+- [order-tags](order-tags.md): how a console and the control room know that an order lacks a part.
 - [network-console](network-console.md): what an order to several areas reaches, and what its output may claim.
 - [area-layouts](area-layouts.md): dividing a layout into areas, and the files of a network.
 - [layout-model](layout-model.md): how track is modelled and stored.

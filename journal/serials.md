@@ -28,20 +28,17 @@ object existed is refused, because that object's lift is recorded.
 
 The refusals are the existing ones for an object that does not exist, which released clients decode.
 
-## Removing the wait from the clients
+## Naming what the sender saw
 
-The wait left three known issues: a stall of up to 2 s could lift a first use of an identifier, a new console was refused for 3 s after a reuse, and the probe for a height from after the call cost a round trip. All came from inferring what the sender meant from when it called.
+The wait infers what a sender meant from when it called. It misses a stall of up to 2 s on a first use of an identifier, refuses a new console for 3 s after a reuse, and cannot know that a dispatcher looked at the list minutes earlier.
 
 | Option | Result |
 |---|---|
 | Require `--serial`, and refuse the rest in the replicas | Exact, but the documented `lift ID` and every console of 0.5.0 stop working. |
 | The console reads the serial, and sends it | The wire always has a serial, but a stall before the read still lifts a later order. |
 | The libraries remember the serials in replies | `Imposed` and `ShowRestriction` have none, so a remembered one can go stale unnoticed and refuse every later lift. |
-| **The command line names the serial that it last printed, from a file that it reads at its start** | Chosen. Exact for any delay, and it also spares an order that replaced the one that the dispatcher looked at minutes ago. `close`, then `lift`, still works. |
-| **A library's command without a serial takes a height from before its call** | Chosen. Whatever existed at that height is older than the call, so it needs no probe, wait or repetition. |
+| **The command line names the serial that it last printed, from a file that it reads at its start** | Chosen. Exact for any delay, and `close`, then `lift`, still works. |
 
 A network client's `lift_restriction` chooses the restrictions itself, so it now lifts only the serials that it read after imposing them. That replaced its comparison of kinds, reasons and tags.
 
-Removing the probe did not make `lifts_without_a_serial_keep_the_deadline_in_an_overload_of_the_links` pass: one seed still waits 1,038 ms, for a cause that was not traced.
-
-The costs: a console that has never shown a restriction needs `--serial` or a `list` first, and consoles that share a directory share what they have shown. An idle library client without a serial is refused once, or proposes with an expired date. The replicas keep the margin for consoles of 0.5.0.
+The costs: a console that has never shown a restriction needs `--serial` or a `list` first, and consoles that share a directory share what they have shown.

@@ -2,22 +2,16 @@
 
 ## Commands without a serial
 
-The clients [no longer wait for a height](../serials.md#removing-the-wait-from-the-clients) for these, so the tests of that wait have no subject.
+The command line now [names the serial that it has shown](../serials.md#naming-what-the-sender-saw).
 
 | Test | Old form | New form |
 |---|---|---|
-| `lift_that_waits_2_s_spares_the_first_use_of_its_identifier` | An expected failure of the rule, for a stated wait of 2 s | Deleted, since no client states a wait. `console_that_connects_after_its_call_lifts_nothing_without_a_serial` has its case on processes. |
-| `new_console_lifts_a_reused_identifier_without_a_serial` | An expected failure of the library | Deleted. The command line does this in `command_without_a_serial_applies_only_to_what_the_console_has_shown`. A library call that precedes its session is now always refused. |
-| `lift_needs_a_height_from_after_its_call_only_without_a_serial`, `lift_states_its_wait_for_a_stalled_probe`, `lift_states_its_wait_for_a_session`, `lift_that_is_resent_in_a_new_session_states_the_wait_since_its_call`; in Python `test_lift_that_waits_for_a_stalled_probe_passes_no_later_fence`, `test_lift_states_its_wait_for_a_session` | A later height, with the stated wait | No height from after the call: `command_without_a_serial_takes_the_height_of_its_call_at_once`, `lift_without_a_serial_takes_no_height_of_a_session_that_opens_after_its_call` and their Python forms, `lift_with_a_serial_waits_for_a_recent_height`, `lift_that_is_resent_in_a_new_session_keeps_the_height_of_its_call` |
-| `DispatcherModel` | Checked the stated wait | A lift without a serial has no height above that of its call, and is sent at once. |
-| `test_delayed_answer_does_not_date_the_next_command` | With `Lift` | With `BeginRemoval`, as in Rust |
-| `command_without_a_serial_directly_follows_that_of_another_client`, also in Python | A client lifted or reinstated what it had never had an answer about | **That is now refused.** Replaced by `command_without_a_serial_applies_only_to_what_the_console_has_shown` and `test_command_without_a_serial_needs_an_answer_that_is_newer_than_its_object`. |
+| `command_without_a_serial_directly_follows_that_of_another_client` | A Rust client lifted or reinstated what it had never had an answer about | Replaced by `command_without_a_serial_applies_only_to_what_the_console_has_shown`. The Python form stays. |
 | `second_dispatcher_gets_the_serial_and_the_audit_log_follows_it` | The first passage had no serial | Both have one. |
 | `stalled_console_lifts_later_restriction.py` | Its ordinary restriction aged for 5 s first | It does not. The stalled console has the shown serials. |
 | `test_lift_without_serials_ends_at_most_one_order`, the stall in `test_lift_ends_only_the_restriction_that_its_sender_saw`, the lifts in `test_orders_reach_an_area_after_its_recovery` | A new network client lifted another's order by its identifier | **That is now refused,** with the serial, by which they lift it. `test_lift_ends_only_the_serials_that_its_dispatcher_has_imposed` replaces the first. |
 | `running_programs_continue_after_3_replicas_are_replaced_at_other_addresses` | Two dispatchers with the old epoch's files lifted the recovery's stop unseen | Each queries it first. |
 | `console_hides_partly_imposed.py` | Its clean-up lifted another console's stop unseen | It runs `list` first. |
-| The simulator's network console | Took the first refusal of a lift for its success | Repeats it until more refusals than dispatchers. |
 
 ## Orders for several areas, and the control room
 

@@ -20,7 +20,6 @@ use super::location::{Holding, is_train_confined};
 use super::{NetworkKeys, NetworkServiceConfig};
 use crate::SessionStatus::{KeysRevoked, LayoutMismatch};
 use crate::owner_process::OwnerProcess;
-use crate::owner_process::OwnerProcess;
 use crate::{ClientError, DispatcherClient, Micros, read_monotonic_us};
 
 /// Covers an area's 9 descriptors, and the application's share.
