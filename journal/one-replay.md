@@ -47,6 +47,19 @@ The rarest, the restorable blocks and the merging of switch movements under vers
 
 Not recorded: limits that need thousands of blocks, such as `MAX_INHERITED_BLOCK_COUNT` and replies above 20,000 bytes. That code is copied unchanged, and has no condition.
 
+## Cost
+
+At an upgrade a replica restores the frozen state, and then converts it through an image. The frozen rules build their indexes only if a stored batch arrives first.
+A state of 0.5.0 with 4,000 running trains took these times, in 3 runs per implementation, in the development profile on a busy machine:
+
+| Step | ms |
+|---|---|
+| Restore of version 5 | 13 to 21 |
+| Conversion | 27 to 39 |
+| For comparison, a restore of version 6 | 15 to 24 |
+
+`migration` grew by about 3,400 lines once. A later release adds only its differences.
+
 ## What failed
 
 The recorder of 0.5.0 first shared its build directory with a tree that was also at version 0.5.0. Cargo then took one's libraries for the other's. Raise the package version before recording.
