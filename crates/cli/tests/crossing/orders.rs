@@ -309,10 +309,11 @@ fn each_area_s_dispatcher_completes_an_order_with_the_same_command() {
     for query in ["list", "show-restriction 80"] {
         assert!(middle.run_text(query, 0).contains(expected));
     }
-    middle.run_text(
+    let text = middle.run_text(
         &format!("close B1 B0 --id 80 --reason {reason} --area area-1"),
         0,
     );
+    assert!(text.contains("the order also needs area-0."), "{text}");
     assert!(!west.run_text("list", 0).contains("part of an order"));
     west.run_json("lift 80", 6, "applied not_authorized not_concerned");
     assert!(west.run_text("list", 0).contains("missing in area-0"));

@@ -1,5 +1,5 @@
-//! Finds the trains that a restriction may not reach. A train whose front has passed a border needs no
-//! contact with the area under its rear, so no permission lapses if it misses that area's order.
+//! Finds the trains that a restriction may not reach. A train whose front has passed a border can leave
+//! the area under its rear before its permission there lapses, and so miss that area's order.
 
 use std::collections::BTreeSet;
 

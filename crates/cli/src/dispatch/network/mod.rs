@@ -128,9 +128,10 @@ pub fn run(
     summary
         .lines
         .extend(tags::describe_incomplete_orders(listing, &reports));
-    (summary.lines).extend(
-        (order.tag.as_ref()).and_then(|it| tags::describe_shortened_reason(&order.action, it)),
-    );
+    if let Some(tag) = &order.tag {
+        (summary.lines).extend(tags::describe_unaddressed_areas(listing, tag, &reports));
+        (summary.lines).extend(tags::describe_shortened_reason(&order.action, tag));
+    }
     for (status, warning) in warnings {
         summary.status = summary.status.max(status);
         summary.lines.push(warning);

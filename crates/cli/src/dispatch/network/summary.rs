@@ -244,7 +244,7 @@ impl Summary {
                 BTreeSet::from_iter(uncovered.map(|it| (it.train, it.border.cluster_id)))
             {
                 self.lines.push(format!(
-                    "NOT COVERED: the front of train {index} may be in {}, where it needs no contact with {area}. To stop it: vumara dispatch stop-train {index}",
+                    "NOT COVERED: the front of train {index} may be in {}, so it may leave {area} before the order reaches it. To stop it: vumara dispatch stop-train {index}",
                     format_area_name(listing, cluster_id),
                     index = train.0
                 ));

@@ -60,6 +60,22 @@ pub fn describe_shortened_reason(action: &Action, tag: &OrderTag) -> Option<Stri
         .then(|| format!("The reason is shortened to fit its tag: {reason:?}"))
 }
 
+/// Returns a note if `--area` has left out an area that `tag` needs.
+pub fn describe_unaddressed_areas(
+    listing: &NetworkListing,
+    tag: &OrderTag,
+    reports: &[AreaReport<'_>],
+) -> Option<String> {
+    let areas = (tag.areas.iter()).filter(|&&area| reports.iter().all(|it| it.index != area));
+    let names = Vec::from_iter(areas.map(|&area| &*listing.areas[area].name));
+    (!names.is_empty()).then(|| {
+        format!(
+            "NOT CHECKED: the order also needs {}. `list` tells where it is missing.",
+            names.join(", ")
+        )
+    })
+}
+
 /// Returns a line for each queried restriction whose order needs an area that has not shown its part.
 pub fn describe_incomplete_orders(
     listing: &NetworkListing,
