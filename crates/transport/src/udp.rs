@@ -1,4 +1,4 @@
-//! The operating system's UDP sockets, with segmentation offload.
+//! The operating system's UDP sockets, with segmentation offload for sending.
 
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -21,8 +21,8 @@ const MAX_DATAGRAM_AGE: Duration = Duration::from_secs(1);
 /// `EMSGSIZE` on Linux, for which `io::ErrorKind` has no variant.
 const MESSAGE_TOO_LONG: i32 = 90;
 const MTU_WARNING_INTERVAL: Duration = Duration::from_secs(60);
-const READ_BUFFER_COUNT: usize = 8;
-/// Holds any datagram, or the datagrams that receive offload has joined.
+const READ_BUFFER_COUNT: usize = 32;
+/// Holds any datagram.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// A socket that is registered for read events.
@@ -40,6 +40,10 @@ impl UdpSocket {
         token: Token,
     ) -> io::Result<Self> {
         let state = UdpSocketState::new((&socket).into())?;
+        // `UdpSocketState` enables receive offload, under which the socket's filter would pass or drop
+        // up to 64 joined datagrams by the first one's tag.
+        #[cfg(target_os = "linux")]
+        nix::sys::socket::setsockopt(&socket, nix::sys::socket::sockopt::UdpGroSegment, &false)?;
         socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
         socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
         registry.register(
@@ -233,16 +237,12 @@ impl Network for UdpNetwork {
             let arrived_at = age
                 .filter(|age| *age < MAX_DATAGRAM_AGE)
                 .map(|age| now - age);
-            let empty_datagram = (metadata.len == 0).then_some(&[][..]);
-            let segments = buffer[..metadata.len].chunks(metadata.stride.max(1));
-            for bytes in segments.chain(empty_datagram) {
-                deliver(Datagram {
-                    source: metadata.addr,
-                    local_ip: metadata.dst_ip,
-                    arrived_at,
-                    bytes,
-                });
-            }
+            deliver(Datagram {
+                source: metadata.addr,
+                local_ip: metadata.dst_ip,
+                arrived_at,
+                bytes: &buffer[..metadata.len],
+            });
         }
         count == READ_BUFFER_COUNT.min(quinn_udp::BATCH_SIZE)
     }
@@ -291,8 +291,22 @@ mod tests {
         for datagram in datagrams {
             sender.send_to(datagram, destination).unwrap();
         }
-        let expected = Vec::from_iter(datagrams.into_iter().filter(|bytes| tag.is_in(bytes)));
+        let mut expected = Vec::from_iter(datagrams.into_iter().filter(|bytes| tag.is_in(bytes)));
         assert_eq!(expected, datagrams[5..]);
+        // Loopback keeps the segments of one write joined, as a network card joins a burst.
+        let (forged, tagged) = (datagrams[2], datagrams[5]);
+        let sender_state = UdpSocketState::new((&sender).into()).unwrap();
+        for segments in [[tagged, forged, forged], [forged, tagged, tagged]] {
+            let transmit = Transmit {
+                destination,
+                ecn: None,
+                contents: &segments.concat(),
+                segment_size: Some(tagged.len()),
+                src_ip: None,
+            };
+            sender_state.try_send((&sender).into(), &transmit).unwrap();
+        }
+        expected.extend([tagged; 3]);
         let (mut received, mut events) = (Vec::new(), mio::Events::with_capacity(1));
         while received.len() < expected.len() {
             (poll.poll(&mut events, Some(Duration::from_secs(60)))).unwrap();
