@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+pub use vumara_durable::sync_parent_directory;
+use vumara_durable::write_and_sync;
 
 /// The version of every configuration and key file.
 pub const FORMAT_VERSION: u32 = 1;
@@ -149,9 +151,11 @@ pub fn create_file(
     visibility: Visibility,
     write_content: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>,
 ) -> Result<(), ConfigError> {
-    open_new_file(path, visibility)
+    (OpenOptions::new().write(true).create_new(true))
+        .mode(visibility.get_mode())
+        .open(path)
         .and_then(|file| write_and_sync(file, write_content))
-        .and_then(|()| sync_parent_directory(path))
+        .and_then(|_| sync_parent_directory(path))
         .map_err(|error| ConfigError::new(path, error))
 }
 
@@ -161,43 +165,17 @@ pub fn replace_file(
     visibility: Visibility,
     write_content: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>,
 ) -> Result<(), ConfigError> {
-    // `canonicalize` fails if the target does not exist yet.
-    let path = &fs::canonicalize(path)
-        .or_else(|_| fs::read_link(path).map(|target| path.with_file_name(target)))
-        .unwrap_or_else(|_| path.to_owned());
-    let write_file = || {
-        let (file, temporary_path) = (tempfile::Builder::new())
-            .make_in(path.with_file_name("."), |it| open_new_file(it, visibility))?
-            .into_parts();
-        write_and_sync(file, write_content)?;
-        temporary_path.persist(path)?;
-        sync_parent_directory(path)
-    };
-    write_file().map_err(|error| ConfigError::new(path, error))
+    vumara_durable::replace_file(path, visibility.get_mode(), write_content)
+        .map_err(|error| ConfigError::new(path, error))
 }
 
-fn open_new_file(path: &Path, visibility: Visibility) -> io::Result<File> {
-    let mode = match visibility {
-        Visibility::Public => 0o644,
-        Visibility::Secret => 0o600,
-    };
-    (OpenOptions::new().write(true).create_new(true))
-        .mode(mode)
-        .open(path)
-}
-
-fn write_and_sync(
-    file: File,
-    write_content: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>,
-) -> io::Result<()> {
-    let mut writer = BufWriter::with_capacity(1 << 18, file);
-    write_content(&mut writer)?;
-    writer.into_inner()?.sync_all()
-}
-
-/// Makes the directory entry of `path` durable.
-pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
-    File::open(path.with_file_name("."))?.sync_all()
+impl Visibility {
+    fn get_mode(self) -> u32 {
+        match self {
+            Self::Public => 0o644,
+            Self::Secret => 0o600,
+        }
+    }
 }
 
 /// Durably creates `directory` if it is missing. The parent of an existing one is not opened, since it

@@ -1,14 +1,14 @@
 //! Detects an edit of the cluster file's public keys, after which old and new signatures would
 //! verify under no single file.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use vumara_protocol::{Digest, HashDomain, PublicKey, REPLICA_COUNT};
 
-use crate::{ClusterConfig, ConfigError, FormatVersion, Visibility, write_toml};
+use crate::{ClusterConfig, ConfigError, FormatVersion, Visibility, replace_toml};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -46,21 +46,13 @@ impl ClusterConfig {
         let path = Self::get_pinned_keys_file(directory, self.epoch);
         let public_keys = self.initial().get_public_keys();
         let Some(pinned) = read_pinned_keys(&path)? else {
-            let temporary_path = path.with_extension("new");
-            // Only an interrupted call leaves this file.
-            _ = fs::remove_file(&temporary_path);
-            write_toml(
-                &temporary_path,
-                Visibility::Public,
-                &PinnedKeys {
-                    format_version: FormatVersion,
-                    public_keys,
-                    checksum: compute_checksum(&public_keys),
-                },
-            )?;
-            return (fs::rename(&temporary_path, &path))
-                .and_then(|()| File::open(directory)?.sync_all())
-                .map_err(|error| ConfigError::new(&path, error));
+            let checksum = compute_checksum(&public_keys);
+            let pinned = PinnedKeys {
+                format_version: FormatVersion,
+                public_keys,
+                checksum,
+            };
+            return replace_toml(&path, Visibility::Public, &pinned);
         };
         let Some(index) =
             (0..REPLICA_COUNT).find(|&index| pinned.public_keys[index] != public_keys[index])

@@ -1,11 +1,10 @@
 //! The files and commands of a cluster on loopback.
 
-use std::fs;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use anyhow::{Context, Result, ensure};
-use vumara_config::{ClusterConfig, ClusterDirectory, ReplicaAddresses, Visibility, write_toml};
+use anyhow::{Result, ensure};
+use vumara_config::{ClusterConfig, ClusterDirectory, ReplicaAddresses, Visibility, replace_toml};
 use vumara_protocol::ReplicaId;
 
 use crate::PortReservations;
@@ -94,10 +93,7 @@ fn write_addresses(directory: &ClusterDirectory, cluster: &ClusterConfig) -> Res
             entry.addresses = source.addresses;
         }
         if config.replicas != old_entries {
-            let temporary_path = path.with_extension(format!("{}.tmp", std::process::id()));
-            write_toml(&temporary_path, Visibility::Public, &config)?;
-            fs::rename(&temporary_path, &path)
-                .with_context(|| format!("cannot replace {}", path.display()))?;
+            replace_toml(&path, Visibility::Public, &config)?;
         }
     }
     Ok(ClusterConfig::load(&directory.get_cluster_file())?)

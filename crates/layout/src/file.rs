@@ -1,12 +1,10 @@
 //! Reading and writing layout files in either form.
 
-use std::fs::{File, Permissions};
-use std::io::{self, BufWriter, Read, Seek};
-use std::os::unix::fs::PermissionsExt;
+use std::fs::File;
+use std::io::{self, Read, Seek};
 use std::path::Path;
 
 use crate::binary::{BINARY_MAGIC, decode_binary};
-use crate::format::BUFFER_BYTES;
 use crate::json::{decode_json, stream_json, write_json};
 use crate::{FileError, FormatError, Layout};
 
@@ -62,30 +60,11 @@ impl Layout {
     /// synced and replaced atomically.
     pub fn save(&self, path: impl AsRef<Path>) -> Result<(), FileError> {
         let path = path.as_ref();
-        self.write_atomically(path)
-            .map_err(|error| FileError::new(path, error))
-    }
-
-    fn write_atomically(&self, path: &Path) -> io::Result<()> {
-        // A rename would replace a symbolic link instead of its target.
-        let absolute_path = match path.is_symlink() {
-            true => path.canonicalize()?,
-            false => std::path::absolute(path)?,
-        };
-        let directory = absolute_path.parent().unwrap_or(&absolute_path);
-        let mut file = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(0o666))
-            .tempfile_in(directory)?;
-        if path
-            .extension()
-            .is_some_and(|extension| extension.eq_ignore_ascii_case("json"))
-        {
-            write_json(self, BufWriter::with_capacity(BUFFER_BYTES, &mut file))?;
-        } else {
-            self.write_binary(&mut file)?;
-        }
-        file.as_file().sync_all()?;
-        file.persist(&absolute_path)?;
-        File::open(directory)?.sync_all()
+        let is_json = (path.extension()).is_some_and(|it| it.eq_ignore_ascii_case("json"));
+        vumara_durable::replace_file(path, 0o666, |writer| match is_json {
+            true => write_json(self, writer),
+            false => self.write_binary(writer),
+        })
+        .map_err(|error| FileError::new(path, error))
     }
 }

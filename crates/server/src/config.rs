@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use vumara_config::{
-    ClusterDirectory, ConfigError, FormatVersion, Visibility, read_toml, write_toml,
+    ClusterDirectory, ConfigError, FormatVersion, Visibility, read_toml, replace_toml,
 };
 use vumara_consensus::Settings;
 use vumara_protocol::{DeviceRoster, ReplicaId};
@@ -157,9 +157,7 @@ impl ReplicaConfig {
 
     /// Writes or replaces a file.
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
-        let temporary_path = path.with_extension(format!("{}.tmp", std::process::id()));
-        write_toml(&temporary_path, Visibility::Public, self)?;
-        std::fs::rename(&temporary_path, path).map_err(|error| ConfigError::new(path, error))
+        replace_toml(path, Visibility::Public, self)
     }
 
     /// Applies `edit` to the file of `replica`, and returns the result with resolved paths.
@@ -209,4 +207,23 @@ impl ReplicaConfig {
         }
         self
     }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn saving_fails_if_the_directory_cannot_be_synced() {
+    use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
+    use std::os::unix::fs::PermissionsExt;
+
+    let directory = tempfile::tempdir().unwrap();
+    let save_with_mode = |mode| {
+        std::fs::set_permissions(&directory, PermissionsExt::from_mode(mode)).unwrap();
+        ReplicaConfig::new(ReplicaId::FIRST).save(&directory.path().join("replica.toml"))
+    };
+    let mut sets = capabilities(None).unwrap();
+    sets.effective -= CapabilitySet::DAC_OVERRIDE | CapabilitySet::DAC_READ_SEARCH;
+    set_capabilities(None, sets).unwrap();
+    // Only the sync opens the directory for reading.
+    assert!(save_with_mode(0o300).is_err());
+    save_with_mode(0o700).unwrap();
 }

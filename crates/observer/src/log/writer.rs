@@ -1,6 +1,6 @@
 //! Appends to the audit log, recovers it after a crash, and applies the retention limits.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{File, OpenOptions};
 use std::io::{self, BufWriter, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -354,17 +354,13 @@ impl LogWriter {
         path: &Path,
         write_content: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>,
     ) -> Result<File> {
-        let create_file = || -> io::Result<_> {
-            let temporary_path = self.directory.join(TEMPORARY_FILE);
-            let mut output = BufWriter::new(File::create(&temporary_path)?);
-            write_content(&mut output)?;
-            let output = output.into_inner()?;
-            output.sync_all()?;
-            fs::rename(&temporary_path, path)?;
-            OsFileSystem.sync_directory(&self.directory)?;
-            Ok(output)
-        };
-        create_file().with_context(|| format!("cannot create {}", path.display()))
+        // With one name, interrupted snapshots do not accumulate.
+        let temporary_path = self.directory.join(TEMPORARY_FILE);
+        File::create(&temporary_path)
+            .and_then(|file| {
+                vumara_durable::replace_file_through(file, &temporary_path, path, write_content)
+            })
+            .with_context(|| format!("cannot create {}", path.display()))
     }
 
     /// Checks only checksums, because every reader verifies the signatures.

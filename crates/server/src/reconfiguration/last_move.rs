@@ -2,13 +2,12 @@
 //! with one key. Without `listen.peer` it cannot bind the new address there. It also tells disaster
 //! recovery that the replica has left a data directory behind.
 
-use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use vumara_config::{ClusterConfig, FormatVersion, Visibility, read_toml, write_toml};
+use vumara_config::{ClusterConfig, FormatVersion, Visibility, read_toml, replace_toml};
 use vumara_protocol::{PublicKey, ReplicaId};
 
 use crate::ReplicaConfig;
@@ -134,11 +133,6 @@ impl LastMove {
         {
             return Ok(());
         }
-        let temporary_path = self.path.with_extension("new");
-        // Only an interrupted call leaves this file.
-        _ = fs::remove_file(&temporary_path);
-        write_toml(&temporary_path, Visibility::Public, &self.current)?;
-        fs::rename(&temporary_path, &self.path)?;
-        Ok(File::open(self.path.with_file_name("."))?.sync_all()?)
+        Ok(replace_toml(&self.path, Visibility::Public, &self.current)?)
     }
 }
