@@ -181,7 +181,12 @@ impl File for fs::File {
 
     #[cfg(target_os = "linux")]
     fn prefetch_content(&self) {
-        _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::WillNeed);
+        // One call reads at most the device's read-ahead, which has this size by default.
+        const ADVISED_BYTES: u64 = 128 << 10;
+        for offset in (0..self.get_size().unwrap_or(0)).step_by(ADVISED_BYTES as usize) {
+            let length = ADVISED_BYTES.try_into().ok();
+            _ = rustix::fs::fadvise(self, offset, length, rustix::fs::Advice::WillNeed);
+        }
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -224,4 +229,30 @@ impl File for fs::File {
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
     }
+}
+
+/// On a file system without a disk, both counts are 0.
+#[cfg(target_os = "linux")]
+#[test]
+fn prefetch_reads_as_much_from_the_disk_as_a_whole_read() {
+    let (file, mut bytes) = (tempfile::tempfile().unwrap(), vec![1; 32 << 20]);
+    File::write_at(&file, 0, &bytes).unwrap();
+    file.sync_all().unwrap();
+    let read_counter = || -> u64 {
+        let text = fs::read_to_string("/proc/thread-self/io").unwrap();
+        let value = text.lines().find_map(|it| it.strip_prefix("read_bytes: "));
+        value.unwrap().parse().unwrap()
+    };
+    let count_disk_bytes = |read_file: &mut dyn FnMut()| {
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+        let initial_bytes = read_counter();
+        read_file();
+        read_counter() - initial_bytes
+    };
+    let expected = count_disk_bytes(&mut || File::read_at(&file, 0, &mut bytes).unwrap());
+    let actual = count_disk_bytes(&mut || file.prefetch_content());
+    assert!(
+        actual >= expected / 2,
+        "actual={actual} expected={expected}"
+    );
 }
