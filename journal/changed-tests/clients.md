@@ -18,3 +18,7 @@ Each new form permits less than the old one.
 | `cli`: `registration_relies_on_no_stored_block`, `stored_block_permits_nothing_after_a_session_of_another_process` | | Only renamed |
 | `client`: `stored_blocks_are_restored_unless_they_are_damaged_or_replaced`, `session_is_stored_only_after_the_blocks_of_another_store`; `cli`: `registration_is_sent_only_after_the_stored_blocks_are_invalid`; Python: `test_crash_at_any_time_leaves_no_usable_block_of_an_earlier_journey`, `test_damage_or_a_failed_write_leaves_no_stored_blocks` | The format and write order of `.blocks` | Deleted with that file |
 | `load`: `only_an_area_behind_the_front_may_lapse`; the simulator's check of stops | Exempt the rear | Include it |
+
+## Accounts come from the name service
+
+`recovery`: `user_is_found_by_its_whole_name` tested the parser of `/etc/passwd`, and is deleted with it. The tests of `recover` as root still look up the owner of a directory.

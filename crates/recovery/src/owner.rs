@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::{panic, thread};
 
 use anyhow::{Context, Result, ensure};
+use nix::unistd::User;
 use rustix::fs::{Mode, OFlags};
 use vumara_server::ReplicaConfig;
 
@@ -33,10 +34,9 @@ impl ServiceOwner {
             .flatten()
             .find(|it| it.uid() != 0);
         // The group of a user's file may be root's.
-        Self(
-            metadata
-                .map(|it| find_account(|_, user| user == it.uid()).unwrap_or((it.uid(), it.gid()))),
-        )
+        Self(metadata.map(|it| {
+            get_identifiers(User::from_uid(it.uid().into())).unwrap_or((it.uid(), it.gid()))
+        }))
     }
 
     /// Finds the user of the replica that `config_path` configures. That is `vumara` on a new machine
@@ -58,7 +58,7 @@ impl ServiceOwner {
             &config.cluster_file,
         ];
         let Self(owner) = Self::find_for_paths(&paths.map(PathBuf::as_path));
-        let find_default = || find_account(|name, _| name == SERVICE_USER);
+        let find_default = || get_identifiers(User::from_name(SERVICE_USER));
         Ok(Self(owner.or_else(|| {
             (!config.key_file.exists()).then(find_default)?
         })))
@@ -122,24 +122,7 @@ fn switch_thread_user(_: u32, _: u32) -> rustix::io::Result<()> {
     Err(rustix::io::Errno::NOSYS)
 }
 
-/// Returns the user and group of the first local account whose name and user satisfy `is_match`.
-fn find_account(is_match: impl Fn(&str, u32) -> bool) -> Option<(u32, u32)> {
-    find_user(&fs::read_to_string("/etc/passwd").ok()?, is_match)
-}
-
-fn find_user(passwd: &str, is_match: impl Fn(&str, u32) -> bool) -> Option<(u32, u32)> {
-    passwd.lines().find_map(|line| {
-        let [name, _, user, group, ..] = Vec::from_iter(line.split(':'))[..] else {
-            return None;
-        };
-        Some((user.parse().ok()?, group.parse().ok()?)).filter(|(user, _)| is_match(name, *user))
-    })
-}
-
-#[test]
-fn user_is_found_by_its_whole_name() {
-    let passwd = "vumara-observer:x:7:8::/:/bin/false\nvumara:x:990:991::/:/bin/false\n";
-    let find_named = |expected| find_user(passwd, |name, _| name == expected);
-    assert_eq!(find_named(SERVICE_USER), Some((990, 991)));
-    assert_eq!(find_named("vumara-"), None);
+/// Returns the user and group of an `account` from the name service, which also knows those of LDAP.
+fn get_identifiers(account: nix::Result<Option<User>>) -> Option<(u32, u32)> {
+    account.ok()?.map(|it| (it.uid.as_raw(), it.gid.as_raw()))
 }
