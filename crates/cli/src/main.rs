@@ -83,7 +83,30 @@ enum Command {
     },
 }
 
+/// Makes SIGINT and SIGTERM end the process. PID 1 of a container ignores a signal without a handler.
+fn exit_on_signals() -> io::Result<()> {
+    use signal_hook::consts::{SIGINT, SIGTERM};
+    for signal in [SIGINT, SIGTERM] {
+        let is_enabled = std::sync::Arc::new(true.into());
+        signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, is_enabled)?;
+    }
+    Ok(())
+}
+
 fn run_command(command: Command) -> Result<ExitCode> {
+    match command {
+        // These handle the signals themselves.
+        Command::Dev(_) | Command::Replica(_) | Command::Observer(_) | Command::ControlRoom(_) => {}
+        // It holds a second copy of the state, so it should end instead of the replica if memory runs
+        // out. Once core dumps are disabled, only root can write this file.
+        Command::Upgrade(upgrade::Arguments::Trial { .. }) => {
+            _ = std::fs::write("/proc/self/oom_score_adj", "1000");
+        }
+        _ if std::process::id() == 1 => {
+            exit_on_signals().context("cannot install a signal handler")?
+        }
+        _ => {}
+    }
     vumara_service::disable_core_dumps().context("cannot disable core dumps")?;
     match command {
         Command::Dev(arguments) => dev::run(arguments),

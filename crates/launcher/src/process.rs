@@ -110,15 +110,26 @@ pub fn supervise_command(command: &mut Command, cores: &[usize]) {
     let _ = cores;
 }
 
+#[allow(unsafe_code)]
+fn is_signal_ignored(signal: i32) -> bool {
+    // SAFETY: zero bytes are a valid `sigaction`, and without a new action the call only fills `action`.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(signal, std::ptr::null(), &mut action) == 0
+            && action.sa_sigaction == libc::SIG_IGN
+    }
+}
+
 /// Records SIGINT, SIGTERM and SIGHUP, so that the process can clean up before it exits.
 #[derive(Clone, Debug)]
 pub struct Interrupt(Arc<AtomicBool>);
 
 impl Interrupt {
-    /// Installs the signal handlers.
+    /// Installs the signal handlers. SIGHUP stays ignored under `nohup`.
     pub fn install() -> io::Result<Self> {
         let flag = Arc::new(AtomicBool::new(false));
-        for signal in [SIGINT, SIGTERM, SIGHUP] {
+        let hangup = (!is_signal_ignored(SIGHUP)).then_some(SIGHUP);
+        for signal in [SIGINT, SIGTERM].into_iter().chain(hangup) {
             signal_hook::flag::register(signal, Arc::clone(&flag))?;
         }
         Ok(Self(flag))

@@ -187,7 +187,10 @@ fn start_threads(
                 device_thread_count.into(),
             ))
         })?;
-    let max_connection_count = reserve_connections(config.devices.max_connection_count);
+    let max_connection_count = reserve_connections(
+        config.devices.max_connection_count,
+        cluster.roster.train_count as usize,
+    )?;
     let public_key = keys.to_signing_key().public_key();
     let file_system = hooks.file_system.expect("run_replica() sets it");
     let mut last_upgrade = import_pending_upgrade(

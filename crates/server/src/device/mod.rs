@@ -29,6 +29,8 @@ use crate::socket::{accept_connection, wait_for_events};
 
 /// Kept free for the log, snapshots, peers, followers and HTTP, so that devices cannot starve them.
 const RESERVED_FILE_COUNT: u64 = 384;
+/// A limit on open files that leaves fewer connections is refused.
+const MIN_CONNECTION_COUNT: usize = 128;
 const ACCEPT_INTERVAL: Duration = Duration::from_millis(100);
 /// At the limit, connections wait until none has been admitted for this long. That covers the round
 /// trip in which an admitted one supersedes its device's earlier one.
@@ -38,7 +40,11 @@ const SLOT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_ACCEPTED_COUNT: usize = 256;
 
 /// Raises the soft open-file limit, and returns how many of `configured_count` connections fit.
-pub(crate) fn reserve_connections(configured_count: usize) -> usize {
+/// `train_count` is what a railway needs whose trains connect directly.
+pub(crate) fn reserve_connections(
+    configured_count: usize,
+    train_count: usize,
+) -> anyhow::Result<usize> {
     let limit = getrlimit(Resource::Nofile);
     let required_count = configured_count as u64 + RESERVED_FILE_COUNT;
     let raised_count = limit.maximum.unwrap_or(u64::MAX).min(required_count);
@@ -55,10 +61,19 @@ pub(crate) fn reserve_connections(configured_count: usize) -> usize {
     {
         file_count = raised_count;
     }
-    file_count
-        .min(required_count)
-        .saturating_sub(RESERVED_FILE_COUNT)
-        .max(1) as usize
+    let count = (file_count.min(required_count)).saturating_sub(RESERVED_FILE_COUNT) as usize;
+    let description = format!(
+        "the limit of {file_count} open files leaves max_connection_count={count}: raise it to \
+         {required_count}, as LimitNOFILE does"
+    );
+    anyhow::ensure!(
+        count >= MIN_CONNECTION_COUNT.min(configured_count),
+        description
+    );
+    if count < train_count.min(configured_count) {
+        tracing::warn!(train_count, "{description}");
+    }
+    Ok(count)
 }
 
 /// What other threads give to one device thread.

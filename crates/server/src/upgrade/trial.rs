@@ -287,8 +287,6 @@ fn run_command(
         .context("cannot execute the program")?;
     // It fails only if the child has ended.
     _ = setpriority_process(Some(Pid::from_child(&child)), LOWEST_PRIORITY);
-    // The trial holds a second copy of the state. If memory runs out, it ends instead of the replica.
-    _ = std::fs::write(format!("/proc/{}/oom_score_adj", child.id()), "1000");
     *running = Some(child);
     drop(running);
     let deadline = Instant::now() + TRIAL_TIMEOUT;
