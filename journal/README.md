@@ -22,6 +22,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [disk-writes](disk-writes.md): how the log and the archive shrank.
 - [resource-bounds](resource-bounds.md): what peers can make a replica store, hold and transfer, and the bound of each.
 - [checkpoint-choice](checkpoint-choice.md): how all replicas choose the same checkpoints, whatever their settings and the padding.
+- [fork-detection](fork-detection.md): how a cluster that was restored from old copies learns of it and stops, and why liars cannot cause that.
 - [rollback-and-forged-addresses](rollback-and-forged-addresses.md): why restoring all data directories forks the history, and what a host without a key can delay.
 - [signatures](signatures.md) †: the cost of signing and verifying, and the choice of scheme.
 - [peer-transport](peer-transport.md): why peer links use QUIC.
@@ -140,6 +141,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [concurrent-checks](concurrent-checks.md): how `.ci/run` runs its steps and tests concurrently.
 - [flaky-tests](flaky-tests.md): tests that failed by chance, and their causes.
 - [changed-tests/harness](changed-tests/harness.md): the tests of the deadline that were restored, and which of them failed.
+- [changed-tests/clients](changed-tests/clients.md): the tests that asserted a permission under a lapsed rear, or service after a restore.
 - [check-of-changed-tests](check-of-changed-tests.md): an independent check of the tests that changed since 8392d80.
 - [compiler-defect](compiler-defect.md): a wrong count that only release builds showed.
 - [leads-of-the-tools](leads-of-the-tools.md): which suspected faults of the audit, status, importers and load generator were real.

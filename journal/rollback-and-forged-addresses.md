@@ -1,6 +1,6 @@
 # Restored data directories, and hosts without a key
 
-Two groups of limits were recorded without a test. A model reproduced the first of each, and only read the code for the others. None is fixed.
+Two groups of limits were recorded without a test. A model reproduced the first of each, and only read the code for the others. A restored cluster now [stops when it is shown a lost answer](fork-detection.md). The others remain.
 
 ## Restoring all data directories
 

@@ -101,7 +101,7 @@ def test_connection_subscribes_after_its_first_nonce(mock):
     output = mock.sockets[0].connection._stream.output
     frames = list(iter(lambda: pop_frame(output), None))
     assert frames[0][0] == FrameType.NONCE
-    assert [body for kind, body in frames if kind == FrameType.SUBSCRIBE] == [b"\x05"]
+    assert [body for kind, body in frames if kind == FrameType.SUBSCRIBE] == [b"\x0d"]
 
 
 @pytest.mark.parametrize(("height", "expected"), [(9, False), (10, True), (11, True)])

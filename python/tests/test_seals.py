@@ -253,7 +253,7 @@ def test_documented_frames(monkeypatch):
     frame = (FrameType.NOTIFICATION, get_body("notification"))
     assert seals.admit_frame(*frame, 0, bytearray()) == [frame]
     assert parse_notification(frame[1]) == (3, True, (1,))
-    assert VECTORS["subscribe"][:-1] + b"\x05" == SUBSCRIBE_FRAME
+    assert VECTORS["subscribe"][:-1] + b"\x0d" == SUBSCRIBE_FRAME
 
 
 def test_held_answers_to_one_input_cost_few_verifications(monkeypatch):

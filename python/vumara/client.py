@@ -21,6 +21,7 @@ from .dispatcher import Dispatcher, is_repeated_after_recovery, may_lack_reports
 from .errors import ConfigError, KeysRevokedError, LayoutMismatchError, RecoveredError
 from .flow import Copies, RoundTrips, compute_backoff_ms, compute_report_share, find_third_highest
 from .heights import CertifiedHeights
+from .history import HighestCertificate
 from .keys import parse_key_response, unwrap_key
 from .link_store import LinkWriter, load_stored_links
 from .owner_process import OwnerProcess
@@ -88,6 +89,7 @@ class Client:
         self._owner = OwnerProcess()
         self._clock = self._owner.guard_clock(clock)
         self._heights = CertifiedHeights(cluster)
+        self._highest_certificate = HighestCertificate()
         self._devices: dict[int, Device] = {}
         self._session_wait_budget_s = SESSION_WAIT_BUDGET_S
         self._next_renewal_ms = clock()
@@ -428,7 +430,9 @@ class Client:
         if device_id in self._devices:
             raise ConfigError(f"{name} was already added")
         digest = self.cluster.layout_digest if layout_digest is None else layout_digest
-        context = DeviceContext(self.cluster, self._clock, self._heights, digest)
+        context = DeviceContext(
+            self.cluster, self._clock, self._heights, digest, self._highest_certificate
+        )
         device = device_type(context, self._keys[device_id])
         self._devices[device_id] = device
         return device
@@ -461,6 +465,7 @@ class Client:
             logging.getLogger("vumara").warning("a recovery has begun epoch=%d", new.epoch)
             self._address_search.begin_search(old, self._heights.newest_height > 0, self._clock())
             self._heights.begin_epoch(new)
+            self._highest_certificate.discard_certificate()
         self.cluster = new
         self._link_writer.save_statement(new, self._clock())
         self._transfers.discard_parts()
@@ -498,6 +503,10 @@ class Client:
                 self._resend_input(connection, device)
         elif frame_type == FrameType.KEY_RESPONSE:
             self._handle_key_response(connection, body)
+        elif frame_type == FrameType.HISTORY:
+            connection.show_certificate(
+                self._highest_certificate.encode_response(body, self._clock())
+            )
         elif frame_type == FrameType.LINK:
             self._handle_link(connection, int.from_bytes(body[:4], "little"), body[4:])
         elif frame_type == FrameType.RECOVERY_PART:

@@ -118,6 +118,7 @@ class _Stream:
     """When the oldest unanswered request was written."""
     last_requested_ms: int | None = None
     unrequested_input_count: int = 0
+    has_shown_certificate: bool = False
     is_late: bool = False
     """The request queues, so the connection gets no unchanged reports."""
     long_copy_ms: int | None = None
@@ -292,6 +293,12 @@ class Connection:
             stream.output += encode_frame(
                 FrameType.LINK_REQUEST, first_number.to_bytes(4, "little")
             )
+
+    def show_certificate(self, frame: bytes) -> None:
+        """Queue the response to a History frame, unless the connection has had one."""
+        if (stream := self._stream) and not stream.has_shown_certificate:
+            stream.has_shown_certificate = True
+            stream.output += frame
 
     def follow_cluster(self, cluster: Cluster, now_ms: int) -> None:
         """Use the addresses of `cluster`, and reconnect if the replica has moved.
@@ -636,7 +643,7 @@ class Connection:
             if stream.key_request_count == 0:
                 raise EncodingError("KeyResponse follows no KeyRequest")
             stream.key_request_count -= 1
-        if frame_type in (FrameType.LINK, FrameType.KEY_RESPONSE):
+        if frame_type in (FrameType.LINK, FrameType.KEY_RESPONSE, FrameType.HISTORY):
             self._handle_frame(self, frame_type, body)
         elif stream.seals and frame_type != FrameType.HELLO:
             self._receive_sealed_frame(stream, stream.seals, (frame_type, body), now_ms)

@@ -10,6 +10,7 @@ from .config import Cluster, DeviceKeys
 from .errors import ConfigError, EncodingError, KeysRevokedError, LayoutMismatchError
 from .flow import FULL_SHARE, Copies
 from .heights import CertifiedHeights
+from .history import HighestCertificate
 from .notifications import NotifiedHeight, RepetitionLimit
 from .voter import Certificate, Voter
 from .wire import LAYOUT_TAG_SIZE, Answer, FrameType, Input, InputKind, SessionOutcome
@@ -56,6 +57,7 @@ class DeviceContext:
     clock: Clock
     heights: CertifiedHeights
     layout_digest: bytes
+    highest_certificate: HighestCertificate = field(default_factory=HighestCertificate)
 
 
 class Device(ABC):
@@ -79,7 +81,7 @@ class Device(ABC):
         """When the last input was created whose answer has shown the session to be current."""
         self._is_probe_requested = False
         self._clock = context.clock
-        self._heights = context.heights
+        self._heights, self._highest_certificate = context.heights, context.highest_certificate
         self._layout_tag = context.layout_digest[:LAYOUT_TAG_SIZE]
         self._session = 0
         # By how much the cluster's session may exceed the one in an open without having fenced it.
@@ -289,6 +291,7 @@ class Device(ABC):
             if certificate := self._count_frame(sent.voter, replica, frame_type, body):
                 answer = certificate.answer
                 self._heights.record_answer(self._clock(), sent.first_sent_ms, answer.height)
+                self._highest_certificate.record_certificate(certificate, sent.first_sent_ms)
                 is_probe = (
                     sent in self._probes and answer.outcome == SessionOutcome.SESSION_MISMATCH
                 )

@@ -31,6 +31,7 @@ RECEIPT = struct.Struct("<qHB")
 MAX_NOTIFIED_DEVICE_COUNT = 1_024
 SUBSCRIBES_TO_NOTIFICATIONS = 1
 SUBSCRIBES_TO_OCCUPATIONS = 4
+SUBSCRIBES_TO_HISTORY = 8
 
 
 class FrameType(IntEnum):
@@ -52,6 +53,8 @@ class FrameType(IntEnum):
     RECEIPT_REQUEST = 18
     RECEIPT = 19
     OCCUPATION = 21
+    HISTORY = 22
+    CERTIFICATE = 23
     LINK_REQUEST = 32
     LINK = 33
     RECOVERY_REQUEST = 34
@@ -83,7 +86,8 @@ def encode_frame(frame_type: FrameType, body: bytes = b"") -> bytes:
 
 
 SUBSCRIBE_FRAME = encode_frame(
-    FrameType.SUBSCRIBE, bytes([SUBSCRIBES_TO_NOTIFICATIONS | SUBSCRIBES_TO_OCCUPATIONS])
+    FrameType.SUBSCRIBE,
+    bytes([SUBSCRIBES_TO_NOTIFICATIONS | SUBSCRIBES_TO_OCCUPATIONS | SUBSCRIBES_TO_HISTORY]),
 )
 
 

@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Output;
-use std::sync::Arc;
 use std::time::Duration;
 
 use support::{
@@ -21,8 +20,6 @@ use vumara_history::{CheckOptions, Header, History, check_history};
 use vumara_launcher::Signal;
 use vumara_layout::{GeneratorConfig, generate_layout};
 use vumara_load::{LoadConfig, LoadGenerator, Progress};
-use vumara_server::get_storage_identity;
-use vumara_storage::{DataDirectory, LogOptions, OsFileSystem};
 
 /// The stop order of a recovery.
 const STOP_ORDER_ID: RestrictionId = RestrictionId(u32::MAX);
@@ -455,30 +452,97 @@ fn the_history_of_a_railway_keeps_every_safety_promise_across_a_recovery_under_l
     assert!(!list_violations(vec![without_lift]).is_empty());
 }
 
-#[test]
-fn a_running_train_reopens_a_session_that_the_cluster_has_lost() {
-    let mut cluster = LocalCluster::start();
-    let mut train = cluster.connect_train();
-    kill_replicas(&mut cluster);
-    for index in 0..7 {
-        let path = cluster.get_replica_path(index, "data");
-        let identity = get_storage_identity(&cluster.config, create_id(index));
-        fs::remove_dir_all(&path).unwrap();
-        DataDirectory::initialize(
-            Arc::new(OsFileSystem),
-            &path,
-            identity,
-            LogOptions::default(),
-        )
-        .unwrap();
+/// Calls `use_cluster`, and then starts all replicas from copies of their data from before that call.
+fn restore_old_copies<T>(
+    cluster: &mut LocalCluster,
+    use_cluster: impl FnOnce(&LocalCluster) -> T,
+) -> T {
+    let list_paths = |name| Vec::from_iter((0..7).map(|it| cluster.get_replica_path(it, name)));
+    let paths = Vec::from_iter(list_paths("data").into_iter().zip(list_paths("copy")));
+    kill_replicas(cluster);
+    (paths.iter()).for_each(|(data, copy)| support::copy_directory(data, copy));
+    cluster.start_replicas(0..7);
+    let result = use_cluster(cluster);
+    kill_replicas(cluster);
+    for (data, copy) in paths {
+        fs::remove_dir_all(&data).unwrap();
+        fs::rename(copy, data).unwrap();
     }
     cluster.start_replicas(0..7);
+    result
+}
+
+/// Returns how many replicas `vumara status` shows as stopped by a certificate of `sender`.
+fn count_forked_replicas(cluster: &LocalCluster, sender: &str) -> usize {
+    let output = run_vumara(&cluster.directory.0, ["status", "--cluster=."]);
+    let cause = format!("the history has forked: {sender}");
+    String::from_utf8_lossy(&output.stdout)
+        .matches(&cause)
+        .count()
+}
+
+#[test]
+fn a_train_stops_a_cluster_that_was_restored_from_old_copies_until_it_is_recovered() {
+    let mut cluster = LocalCluster::start();
+    let mut train = restore_old_copies(&mut cluster, |cluster| {
+        cluster.grant_path();
+        cluster.connect_train()
+    });
+    wait_until("3 replicas have stopped", || {
+        train.run_for(Duration::from_millis(200)).unwrap();
+        count_forked_replicas(&cluster, "device=") >= 3
+    });
+    kill_replicas(&mut cluster);
+    (0..7).for_each(|index| cluster.spawn_replica(index));
+    wait_until("they stay stopped without the train", || {
+        count_forked_replicas(&cluster, "device=") >= 3
+    });
+
+    (0..7).for_each(|index| run_documented_commands(&cluster, "recover collect", index));
+    let evidence = Vec::from_iter((0..7).map(|index| format!("evidence-{index}")));
+    let options = ["--output=epoch-1", "--accept-data-loss"].into_iter();
+    let output = run_recover(
+        &cluster,
+        &[],
+        &Vec::from_iter(options.chain(evidence.iter().map(String::as_str))),
+    );
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.success() && message.contains("because answers may be lost"),
+        "{output:?}"
+    );
+    (0..7).for_each(|index| run_documented_commands(&cluster, "recover install --config", index));
+    run_documented_commands(&cluster, "recover install --cluster", 0);
+    cluster.config = ClusterConfig::load(&cluster.directory.0).unwrap();
     let request = Request::Move {
         path: GRANTED_PATH.into(),
         marks: 0b111,
     };
-    let outcome = train.send_request(&request, TIMEOUT).unwrap().reply.outcome;
-    assert_eq!(outcome, Outcome::Refused(RequestRefusal::NotRegistered));
+    let reply = train.send_request(&request, TIMEOUT).unwrap().reply;
+    assert_eq!(
+        reply.outcome,
+        Outcome::Refused(RequestRefusal::NotRegistered)
+    );
+    assert_eq!(
+        (train.get_epoch(), reply.stop_order),
+        (1, Some(STOP_ORDER_ID))
+    );
+}
+
+#[test]
+fn an_observer_stops_a_cluster_that_was_restored_from_old_copies() {
+    let mut cluster = LocalCluster::start();
+    restore_old_copies(&mut cluster, |cluster| {
+        let _observer = cluster.start_observer();
+        let answer = cluster
+            .connect_train()
+            .send_request(&Request::Deregister, TIMEOUT);
+        cluster.wait_for_audit_height(answer.unwrap().certificate.answer.height);
+    });
+    let _observer = cluster.start_observer();
+    wait_until("3 replicas have stopped", || {
+        count_forked_replicas(&cluster, "observer=") >= 3
+    });
 }
 
 #[test]

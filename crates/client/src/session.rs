@@ -74,6 +74,7 @@ pub(crate) struct Outbox {
     /// The trains whose repetitions wait for their rate limits, by due time.
     pub(crate) delayed_repetitions: BTreeSet<(Micros, TrainHandle)>,
     pub(crate) heights: CertifiedHeights,
+    pub(crate) highest_certificate: crate::client::HighestCertificate,
     pub(crate) layout: StatedLayout,
     pub(crate) parameters: Parameters,
     /// The newest adopted epoch does not continue the one that the client has left for it.

@@ -175,6 +175,8 @@ impl SignedSession {
             height,
             ..
         } = certificate.answer;
+        (outbox.highest_certificate)
+            .record_certificate(&certificate, self.probes[index].first_sent_us);
         let is_confirmed = self.is_confirmed_by(outcome, session);
         if is_confirmed {
             self.confirmed_us = self.probes[index].first_sent_us;
@@ -222,6 +224,7 @@ impl SignedSession {
             return Ok(Some(Certification::FencedOpen));
         }
         let settled = self.settle_input(now, index);
+        (outbox.highest_certificate).record_certificate(&certificate, settled.first_sent_us);
         if settled.ticket != Ticket::OPEN {
             self.certified.input_digest = answer.input_digest;
             self.certified.batch = (answer.height, answer.batch_time_ms);

@@ -14,6 +14,7 @@
 mod device;
 mod error;
 mod executor;
+mod fork_detector;
 mod handoff;
 mod registry;
 mod snapshot_work;
@@ -31,6 +32,7 @@ pub use executor::{
     BatchJob, Executor, ExecutorStatistics, FinishedJob, MAX_ROUTES_PER_DEVICE,
     NOTIFICATION_INTERVAL_US, Output, RESIGN_INTERVAL_US, VOTE_LIFETIME_US, find_retirement_tick,
 };
+pub use fork_detector::{ForkDetector, ShownCertificate};
 pub use handoff::{Arrival, ConnectionId, Outbox, Received};
 pub use registry::{Implementation, UnknownImplementation};
 pub use snapshot_work::{SnapshotRound, SnapshotWork};

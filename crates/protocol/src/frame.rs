@@ -4,6 +4,7 @@
 
 mod acknowledgement_group;
 mod answer_group;
+mod history;
 mod input_group;
 mod keys;
 mod link;
@@ -17,6 +18,7 @@ pub use acknowledgement_group::{
     AcknowledgementGroupFrame, ExecutedReport, write_acknowledgement_group_frame,
 };
 pub use answer_group::{AnswerGroup, AnswerGroupFrame, write_answer_group_frames};
+pub use history::{CertificateFrame, HistoryFrame, MAX_SHOWN_DECISION_BYTES};
 pub use input_group::{InputGroup, InputGroupFrame, MAX_GROUP_LENGTH};
 pub use keys::{
     KeyName, KeyRequestFrame, KeyResponseFrame, MAX_REQUESTED_KEY_COUNT, SignedSecretId,
@@ -352,6 +354,8 @@ pub enum DeviceFrame<'a> {
     Subscribe(Subscription),
     /// Asks for a [`Receipt`] with this timestamp.
     ReceiptRequest(u64),
+    /// The response to a [`HistoryFrame`].
+    Certificate(CertificateFrame<'a>),
 }
 
 impl<'a> DeviceFrame<'a> {
@@ -380,6 +384,9 @@ impl<'a> DeviceFrame<'a> {
             receipt::RECEIPT_REQUEST_TYPE => Self::ReceiptRequest(body.read_u64()?),
             recovery::RECOVERY_REQUEST_TYPE => {
                 Self::RecoveryRequest(RecoveryRequest::read_body(&mut body)?)
+            }
+            history::CERTIFICATE_TYPE => {
+                Self::Certificate(CertificateFrame(std::mem::take(&mut body.0)))
             }
             link::LINK_REQUEST_TYPE => Self::LinkRequest(body.read_u32()?),
             _ => return Err(DecodeError::invalid_field("frame_type", frame_type)),
@@ -584,6 +591,8 @@ pub enum ReplicaFrame<'a> {
     Receipt(Receipt),
     /// The current session of a device, on a subscribed connection.
     SessionHint(SessionHint),
+    /// What the replica has executed, once on a subscribed connection.
+    History(HistoryFrame),
 }
 
 impl<'a> ReplicaFrame<'a> {
@@ -623,6 +632,7 @@ impl<'a> ReplicaFrame<'a> {
             }
             receipt::RECEIPT_TYPE => Self::Receipt(Receipt::read_body(&mut body)?),
             receipt::SESSION_HINT_TYPE => Self::SessionHint(SessionHint::read_body(&mut body)?),
+            history::HISTORY_TYPE => Self::History(HistoryFrame::read_body(&mut body)?),
             recovery::RECOVERY_PART_TYPE => Self::RecoveryPart(RecoveryPart::read_body(&mut body)?),
             link::LINK_TYPE => Self::Link(LinkFrame {
                 number: body.read_u32()?,

@@ -100,9 +100,14 @@ pub struct Certificate {
 impl Certificate {
     /// Checks that at least 5 distinct replicas of `cluster` signed the statement.
     pub fn verify(&self, cluster: &Cluster) -> Result<(), CertificateError> {
+        self.verify_at_tick(cluster, self.statement.tick())
+    }
+
+    /// Like [`Self::verify`], under the keys of `tick`.
+    pub fn verify_at_tick(&self, cluster: &Cluster, tick: u64) -> Result<(), CertificateError> {
         cluster.verify_certificate(
             SignatureDomain::Vote,
-            self.statement.tick(),
+            tick,
             &self.statement,
             &self.signatures,
             AGREEMENT_QUORUM,

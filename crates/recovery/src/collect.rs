@@ -13,7 +13,7 @@ use vumara_config::{
     write_toml,
 };
 use vumara_protocol::{ClusterId, PublicKey, ReplicaId, SignedStatement};
-use vumara_server::{LAST_MOVE_FILE, ReplicaConfig, StopMarker};
+use vumara_server::{FORK_FILE, LAST_MOVE_FILE, ReplicaConfig, StopMarker};
 use vumara_storage::{Salvage, UpgradeFile};
 
 use crate::ServiceOwner;
@@ -262,7 +262,7 @@ pub(super) fn list_data_files(directory: &Path) -> Result<Vec<PathBuf>> {
         !path.is_dir()
             && (Salvage::is_storage_file(&name)
                 || UpgradeFile::NAMES.contains(&&*name)
-                || [ClusterDirectory::CHANGES_FILE, LAST_MOVE_FILE].contains(&&*name))
+                || [ClusterDirectory::CHANGES_FILE, FORK_FILE, LAST_MOVE_FILE].contains(&&*name))
     });
     Ok(paths)
 }

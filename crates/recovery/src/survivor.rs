@@ -10,7 +10,7 @@ use vumara_consensus::{LogRecord, decode_log_records};
 use vumara_protocol::{
     Certificate, Claim, ReplicaId, SignedStatement, SnapshotImage, Statement, TickStatement,
 };
-use vumara_server::{decode_snapshot, find_later_change, get_storage_identity};
+use vumara_server::{decode_snapshot, find_later_change, get_storage_identity, read_fork};
 use vumara_service::upgrade::UpgradeRecord;
 use vumara_storage::{Identity, Salvage};
 
@@ -27,7 +27,7 @@ pub(super) struct Survivor {
     /// Its replica's index, if it is of the old epoch.
     pub replica_index: Option<u8>,
     /// Its replica's index, if its log is of the old epoch, is not empty and has lost no record, and
-    /// nothing shows that the replica has continued on another disk.
+    /// nothing shows that the replica has continued on another disk, or that its history has forked.
     pub intact_index: Option<u8>,
     /// Whether its metadata or its undamaged log has a format that this program does not know.
     pub is_of_another_release: bool,
@@ -119,6 +119,10 @@ impl Survivor {
         {
             (replica_index, intact_index) = (Some(index), Some(index));
             records.push(start);
+        }
+        if read_fork(path).is_some() {
+            intact_index = None;
+            errors.push(format!("{}: its history has forked", path.display()));
         }
         Ok(Self {
             path: path.to_owned(),

@@ -16,8 +16,9 @@ use tokio::task::AbortHandle;
 use tokio::time::timeout;
 use vumara_config::{OBSERVER_DEVICE, derive_observer_key};
 use vumara_consensus::message::{Request, Response};
+use vumara_execution::{ForkDetector, ShownCertificate};
 use vumara_protocol::{Cluster, KeyEntry, KeyTable, MasterSecret};
-use vumara_service::follower::{Admission, Credential, Greeting, encode_frame};
+use vumara_service::follower::{Admission, Credential, FollowerMessage, Greeting, encode_frame};
 
 use crate::archive::Archive;
 use crate::metrics::Metrics;
@@ -31,7 +32,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_FOLLOWER_COUNT: usize = 32;
 /// More than one, because a broken connection lasts until its timeout.
 const MAX_CONNECTIONS_PER_OBSERVER: usize = 4;
-const MAX_REQUEST_BYTES: u32 = 256;
+const MAX_REQUEST_BYTES: u32 = 1024;
 /// The time allowed for sending the next request, and for reading a response.
 const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -50,6 +51,7 @@ pub(crate) struct FollowerService {
     pub budget: ServingBudget,
     /// The authenticated connections, with their observers.
     pub followers: Mutex<Vec<(u16, AbortHandle)>>,
+    pub fork_detector: ForkDetector,
     pub metrics: Arc<Metrics>,
 }
 
@@ -140,9 +142,18 @@ impl FollowerService {
             self.metrics.follower_sent_bytes.inc_by(frame.len() as u64);
             drop(frame);
 
-            let request = timeout(FOLLOWER_TIMEOUT, read_frame(&mut stream)).await??;
+            let message = timeout(FOLLOWER_TIMEOUT, read_frame(&mut stream)).await??;
             let turn = self.budget.wait_for_turn(observer).await;
-            frame = encode_frame(&self.fetch_response(request).await?);
+            frame = match message {
+                FollowerMessage::Request(request) => {
+                    encode_frame(&self.fetch_response(request).await?)
+                }
+                FollowerMessage::Finalization(certificate) => {
+                    let certificate = ShownCertificate::Finalization(observer, certificate);
+                    self.fork_detector.add_certificate(certificate);
+                    Vec::new()
+                }
+            };
             anyhow::ensure!(
                 self.find_refusal(observer).is_none(),
                 "observer={observer} was revoked"
@@ -232,6 +243,7 @@ mod tests {
             // The smallest charge takes hours at this rate.
             budget: ServingBudget::new(1),
             followers: Mutex::default(),
+            fork_detector: ForkDetector::default(),
             metrics: Arc::default(),
         })
     }

@@ -27,17 +27,37 @@ pub(crate) async fn serve_http(
     board: Arc<StatusBoard>,
     metrics: Arc<Metrics>,
 ) -> Result<()> {
+    serve_request(stream, |method, path| {
+        route_request(method, path, &board, &metrics)
+    })
+    .await
+}
+
+/// Answers any request to a replica that has stopped for good with `cause`.
+pub(crate) async fn serve_stop_cause(stream: TcpStream, cause: String) -> Result<()> {
+    serve_request(stream, |_, _| {
+        Ok((
+            StatusCode::SERVICE_UNAVAILABLE,
+            PLAIN_TEXT,
+            cause.clone() + "\n",
+        ))
+    })
+    .await
+}
+
+async fn serve_request(
+    stream: TcpStream,
+    route: impl Fn(&Method, &str) -> Result<(StatusCode, &'static str, String)>,
+) -> Result<()> {
     let service = hyper::service::service_fn(|request| {
-        let (code, content_type, body) =
-            route_request(request.method(), request.uri().path(), &board, &metrics).unwrap_or_else(
-                |error| {
-                    (
-                        StatusCode::INTERNAL_SERVER_ERROR,
-                        PLAIN_TEXT,
-                        error.to_string(),
-                    )
-                },
-            );
+        let (code, content_type, body) = route(request.method(), request.uri().path())
+            .unwrap_or_else(|error| {
+                (
+                    StatusCode::INTERNAL_SERVER_ERROR,
+                    PLAIN_TEXT,
+                    error.to_string(),
+                )
+            });
         let mut response = Response::new(body);
         *response.status_mut() = code;
         response

@@ -47,7 +47,7 @@ mod upgrade;
 
 pub use archive::ArchiveSettings;
 pub use config::{DeviceSettings, ListenAddresses, ReplicaConfig};
-pub use epoch::{StopMarker, run_replica};
+pub use epoch::{FORK_FILE, StopMarker, read_fork, run_replica};
 pub use hooks::{DeviceContext, DeviceInterceptor, Hooks, PeerContext, PeerInterceptor};
 pub use init::{
     InitOptions, assign_implementations, create_cluster_directory, create_directory,

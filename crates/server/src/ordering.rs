@@ -48,6 +48,7 @@ pub(crate) struct OrderingThread {
     pub relay_commands: Arc<Inbox<Vec<RelayCommand>>>,
     pub execution_events: Receiver<ExecutionEvent>,
     pub snapshots: Arc<SnapshotQueue>,
+    pub fork_detector: vumara_execution::ForkDetector,
     pub follower_requests: Receiver<FollowerRequest>,
     pub status: Arc<StatusBoard>,
     pub archive: Arc<Archive>,
@@ -127,6 +128,7 @@ impl OrderingThread {
             }
             if now >= next_status {
                 next_status = now + STATUS_INTERVAL;
+                (self.fork_detector).date_certificates(self.node.read_elapsed_clock_ms(node_time));
                 (self.node).set_wall_clock(self.clock.read_micros(), self.wall_clock.read_ms());
                 archived_height = self.release_archived_batches(now);
                 self.publish_status(node_time, &mut violation_counts)?;

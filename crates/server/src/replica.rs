@@ -14,8 +14,8 @@ use vumara_change::KeySchedule;
 use vumara_config::{ClusterConfig, ReplicaKeys};
 use vumara_consensus::{Limits, LogRecord, Node, StartState};
 use vumara_execution::{
-    DeviceEndpoint, Executor, Implementation, SharedUpgradeReport, read_snapshot_chain,
-    read_snapshot_version,
+    DeviceEndpoint, Executor, ForkDetector, Implementation, SharedUpgradeReport,
+    read_snapshot_chain, read_snapshot_version,
 };
 use vumara_protocol::{Identity, ReplicaId, SnapshotImage};
 use vumara_service::upgrade::Installation;
@@ -239,6 +239,8 @@ fn start_threads(
     let metrics = Arc::new(Metrics::default());
     let snapshot_chain =
         (start.snapshot.as_ref()).and_then(|image| read_snapshot_chain(image, &identity.cluster));
+    let start_height = (start.snapshot.as_ref()).map_or(0, |it| it.checkpoint.batch.height);
+    let fork_detector = (watcher.fork_detector).get_or_init(|| ForkDetector::new(start_height));
     let start_time_s = (start.wall_clock_ms / 1000) as i64;
     let mut node = Node::new(
         Identity {
@@ -312,6 +314,7 @@ fn start_threads(
     for index in 0..device_thread_count {
         let endpoint = DeviceEndpoint::new(identity.clone(), keys.master_secret, index)
             .with_key_table(Arc::clone(&key_table))
+            .with_fork_detector(fork_detector.clone())
             .with_upgrade_report(report.clone());
         let thread = DeviceThread::new(
             shared.clone(),
@@ -423,6 +426,7 @@ fn start_threads(
         archive: Arc::clone(&archive),
         genesis: (cluster.epoch > 0).then(|| GenesisSource::new(cluster.initial().clone())),
         followers: Mutex::default(),
+        fork_detector: fork_detector.clone(),
         budget: ServingBudget::new(config.consensus.serving_bytes_per_s),
         metrics: Arc::clone(&metrics),
     });
@@ -463,6 +467,7 @@ fn start_threads(
         status: Arc::clone(&status),
         archive,
         upgrade_channels,
+        fork_detector: fork_detector.clone(),
         pending_prunes: Default::default(),
     };
     threads.spawn_thread("ordering", |shutdown| {
@@ -474,7 +479,8 @@ fn start_threads(
         executor: executor
             .join()
             .unwrap_or_else(|panic| resume_unwind(panic))?
-            .with_revoked_observers(config.revoked_observers.clone()),
+            .with_revoked_observers(config.revoked_observers.clone())
+            .with_fork_detector(fork_detector.clone()),
         schedule,
         revoked_observers,
         is_key_retired,

@@ -3,7 +3,7 @@
 //! 1. The replica sends a [`Greeting`], and the observer a [`Credential`].
 //! 2. The replica sends an [`Admission`]. After [`Admission::KeyReplaced`], the observer sends a
 //!    second credential, and gets a second admission.
-//! 3. Each [`Request`] gets one [`Response`].
+//! 3. Each [`Request`] gets one [`Response`]. A [`FollowerMessage::Finalization`] gets none.
 //!
 //! Replicas are not authenticated, because observers verify every response against the public keys.
 
@@ -16,7 +16,7 @@ use vumara_config::ObserverKeys;
 use vumara_consensus::Limits;
 use vumara_consensus::message::{PEER_PROTOCOL_VERSION, Request, Response};
 use vumara_protocol::{
-    Cluster, ClusterId, Digest, HashDomain, KeyEntry, MacKey, ReplicaId, SecretId,
+    Certificate, Cluster, ClusterId, Digest, HashDomain, KeyEntry, MacKey, ReplicaId, SecretId,
 };
 
 use crate::framing::{FrameBuffer, write_frame};
@@ -75,6 +75,27 @@ pub enum Admission {
     KeyReplaced(SecretId, KeyEntry),
     /// The replica has not caught up since its start, so it may not know of a revocation.
     CatchingUp,
+}
+
+/// Precedes a [`FollowerMessage::Finalization`]. No [`Request`] has this tag.
+const FINALIZATION_TAG: u8 = u8::MAX;
+
+/// What an admitted observer sends.
+#[derive(Debug)]
+pub enum FollowerMessage {
+    /// Has no tag of its own.
+    Request(Request),
+    /// The observer's newest one. A replica whose history lacks it stops.
+    Finalization(Certificate),
+}
+
+impl BorshDeserialize for FollowerMessage {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        match u8::deserialize_reader(reader)? {
+            FINALIZATION_TAG => Certificate::deserialize_reader(reader).map(Self::Finalization),
+            tag => Request::deserialize_reader(&mut [tag].chain(reader)).map(Self::Request),
+        }
+    }
 }
 
 /// Returns the frame that contains `value`.
@@ -139,6 +160,11 @@ impl FollowerClient {
     /// Sends `request` and waits for the response, which the caller must verify.
     pub fn fetch_response(&mut self, request: &Request) -> io::Result<Response> {
         self.exchange_frames(request)
+    }
+
+    /// Sends a [`FollowerMessage::Finalization`].
+    pub fn show_finalization(&mut self, certificate: &Certificate) -> io::Result<()> {
+        (self.stream).write_all(&encode_frame(&(FINALIZATION_TAG, certificate)))
     }
 
     fn exchange_frames<T: BorshDeserialize>(

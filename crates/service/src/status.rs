@@ -12,6 +12,9 @@ use crate::upgrade::FileStamp;
 
 const MAX_STATUS_BYTES: u64 = 1 << 20;
 
+/// The characters of an error's body that are reported.
+const MAX_CAUSE_LENGTH: usize = 300;
+
 /// A condition of a replica that needs attention. `docs/operations.md` describes the responses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -146,18 +149,21 @@ pub fn fetch_status(address: SocketAddr, timeout: Duration) -> Result<ReplicaSta
         .timeout_global(Some(timeout))
         .proxy(None)
         .max_redirects(0)
+        .http_status_as_error(false)
         .build();
     let mut response = config
         .new_agent()
         .get(format!("http://{address}/status"))
         .call()?;
-    Ok(serde_json::from_slice(
-        &response
-            .body_mut()
-            .with_config()
-            .limit(MAX_STATUS_BYTES)
-            .read_to_vec()?,
-    )?)
+    let body = (response.body_mut().with_config().limit(MAX_STATUS_BYTES)).read_to_vec()?;
+    if !response.status().is_success() {
+        // A replica that has stopped for good states the cause.
+        let text = String::from_utf8_lossy(&body);
+        let characters = text.chars().take_while(|it| matches!(it, ' '..='~'));
+        let cause = String::from_iter(characters.take(MAX_CAUSE_LENGTH));
+        anyhow::bail!("http status: {}: {cause}", response.status().as_u16());
+    }
+    Ok(serde_json::from_slice(&body)?)
 }
 
 impl ReplicaStatus {

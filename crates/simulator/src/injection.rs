@@ -131,6 +131,11 @@ impl Simulation {
         self.fleet.restart_client(client_index, &mut self.world);
     }
 
+    /// Returns whether `replica` has stopped for a certificate that its history lacks.
+    pub fn is_forked(&self, replica: ReplicaId) -> bool {
+        self.hosts[replica.index()].is_forked
+    }
+
     pub(crate) fn halt_host(&mut self, host_index: usize, halt: Halt) {
         let host = &mut self.hosts[host_index];
         match halt {
@@ -141,6 +146,12 @@ impl Simulation {
             Halt::Upgraded { is_admitted } => host.execute_successor(&mut self.world, is_admitted),
             Halt::Converted => host.finish_conversion(&mut self.world),
             Halt::KeyRetired => host.retire_key(&mut self.world),
+            Halt::Forked(description) => {
+                host.stop_process(&mut self.world, Stop::Kill);
+                host.is_forked = true;
+                self.world
+                    .add_violation(crate::Check::Agreement, description);
+            }
             Halt::CrashDue => {
                 host.remaining_action_count = None;
                 (self.injections.armed_crashes).retain(|(_, replica)| *replica != host.id.replica);
@@ -178,6 +189,7 @@ impl Simulation {
                     Stop::PowerLoss => Effect::PowerLoss,
                 }),
                 None if !host.is_running()
+                    && !host.is_forked
                     && host.has_usable_key(world)
                     && !world.faults.is_disk_full(replica) =>
                 {

@@ -164,6 +164,7 @@ impl Client {
         self.set_parameters(&config.parameters);
         let (outbox, epoch) = (&mut self.outbox, config.epoch);
         outbox.heights = CertifiedHeights::new(&config.parameters);
+        outbox.highest_certificate = Default::default();
         outbox.layout.initial_tag = Some(get_layout_tag(&config.layout_digest.0));
         outbox.connections.begin_epoch(now, &self.cluster);
         outbox.events.push_back(Event::Recovered { epoch });

@@ -78,10 +78,13 @@ mod controllers;
 mod epochs;
 mod group_cache;
 mod groups;
+mod history;
 mod keys;
 mod notifications;
 mod resending;
 mod traffic;
+
+pub(crate) use history::HighestCertificate;
 
 /// Devices, their connections and their votes. A transport drives it through [`crate::Endpoint`], and the
 /// application must drain [`Self::poll_event`].
@@ -174,6 +177,7 @@ impl Client {
                 probe_budget: ProbeBudget::default(),
                 delayed_repetitions: Default::default(),
                 heights: CertifiedHeights::new(parameters),
+                highest_certificate: HighestCertificate::default(),
                 layout: StatedLayout::new(layout_digest),
                 parameters: *parameters,
                 is_left_epoch_discarded: false,

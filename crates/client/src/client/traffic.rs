@@ -179,6 +179,7 @@ impl Client {
                 ReplicaFrame::KeyResponse(frame) => {
                     self.handle_key_response(now, connection, &frame)?
                 }
+                ReplicaFrame::History(frame) => self.handle_history(now, connection, frame),
                 ReplicaFrame::Seal(seal) => connections.record_seal(connection, seal),
                 ReplicaFrame::KeyProof(signature) => {
                     connections.verify_key_proof(connection, &self.cluster, &signature)?

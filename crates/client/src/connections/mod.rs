@@ -388,6 +388,21 @@ impl Connections {
         }
     }
 
+    /// Sends `certificate`, unless `connection` has carried one.
+    pub(crate) fn show_certificate(
+        &mut self,
+        connection: ConnectionId,
+        certificate: &vumara_protocol::AnswerCertificate,
+    ) {
+        if let Some(stream) = self.find_stream(connection)
+            && !std::mem::replace(&mut stream.has_shown_certificate, true)
+        {
+            let needs_flush = stream.output.is_empty();
+            vumara_protocol::frame::CertificateFrame::write_frame(&mut stream.output, certificate);
+            (self.actions).extend(needs_flush.then_some(Action::Flush(connection)));
+        }
+    }
+
     /// Records that the replica of `connection` has the links up to `number`.
     pub(crate) fn record_announcement(&mut self, connection: ConnectionId, number: u32) {
         if let Some(stream) = self.find_stream(connection) {

@@ -77,6 +77,7 @@ impl Connections {
                             has_notifications: !self.omits_notifications,
                             has_session_hints: true,
                             has_occupations: true,
+                            has_history: true,
                         };
                         subscription.write_frame(&mut stream.output);
                     }

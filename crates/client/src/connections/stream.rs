@@ -62,6 +62,7 @@ pub(super) struct Stream {
     /// The replica has been told that it may group answers.
     pub(super) is_grouping: bool,
     pub(super) is_subscribed: bool,
+    pub(super) has_shown_certificate: bool,
     pub(super) notification_limit: RateLimit,
     /// When the newest long input was written, until a receipt shows that it has arrived.
     pub(super) long_input_us: Option<Micros>,
@@ -94,6 +95,7 @@ impl Stream {
             has_overflowed: false,
             is_grouping: false,
             is_subscribed: false,
+            has_shown_certificate: false,
             notification_limit: RateLimit::default(),
             long_input_us: None,
             answer_credit: 0,

@@ -73,6 +73,7 @@ pub struct MockCluster {
     /// The authenticated inputs that each replica has received.
     pub inputs: [Vec<Input>; REPLICA_COUNT],
     pub subscription_counts: [usize; REPLICA_COUNT],
+    pub shown_certificates: Vec<AnswerCertificate>,
     pub connect_counts: [usize; REPLICA_COUNT],
     pub receipt_request_counts: [usize; REPLICA_COUNT],
     /// What each replica's receipts state.
@@ -266,6 +267,7 @@ impl MockCluster {
             behaviours: [Behaviour::Responsive; REPLICA_COUNT],
             inputs: Default::default(),
             subscription_counts: [0; REPLICA_COUNT],
+            shown_certificates: Vec::new(),
             connect_counts: [0; REPLICA_COUNT],
             receipt_request_counts: [0; REPLICA_COUNT],
             delays_ms: [0; REPLICA_COUNT],
@@ -417,6 +419,9 @@ impl MockCluster {
                         part.write_frame(&mut frame);
                         self.client.handle_bytes(self.now, connection, &frame);
                     }
+                }
+                DeviceFrame::Certificate(frame) => {
+                    self.shown_certificates.push(frame.decode().unwrap())
                 }
                 DeviceFrame::LinkRequest { .. } => self.link_request_counts[index] += 1,
                 DeviceFrame::Nonce(frame) => {

@@ -331,6 +331,11 @@ impl Node {
         self.wall_clock = WallClock::new(now, wall_clock_ms);
     }
 
+    /// Returns the reading that a set which is created at `now` states in [`vumara_protocol::OwnerClocks`].
+    pub fn read_elapsed_clock_ms(&self, now: Micros) -> u64 {
+        self.elapsed_clock.read_ms(now)
+    }
+
     /// Reports that the machine was suspended for `duration`, which `now` has not counted. Call it
     /// before the first poll after inputs that may have arrived since.
     pub fn add_suspension(&mut self, now: Micros, duration: Micros) {

@@ -4,7 +4,7 @@ use super::rate_limit::RateLimiter;
 use super::receive_context::ReceiveContext;
 use super::seals::SealState;
 use super::senders::Sender;
-use crate::{Arrival, ConnectionId};
+use crate::{Arrival, ConnectionId, ShownCertificate};
 use arrayvec::ArrayVec;
 use vumara_authority::{Command, ControllerPayload, DispatcherId, Encoding, Request};
 use vumara_change::{ClusterCommand, is_cluster_payload};
@@ -46,6 +46,9 @@ pub enum ConnectionError {
     /// A request or command cannot be decoded.
     #[error("invalid payload from device={0}: {1}")]
     InvalidPayload(DeviceId, vumara_authority::DecodeError),
+    /// A certificate follows no `HistoryFrame`, or another certificate.
+    #[error("a certificate was not requested")]
+    UnrequestedCertificate,
     /// The connection was closed earlier.
     #[error("the connection is closed")]
     Closed,
@@ -64,6 +67,8 @@ pub(super) struct Connection {
     /// The newest request, until a statement answers it.
     pub(super) recovery_request: Option<RecoveryRequest>,
     pub(super) seals: SealState,
+    /// The sender that may show one certificate, from the `HistoryFrame` until it has.
+    certificate_sender: Option<DeviceId>,
     /// The answers that wait for `next_write_us`: those in `held_reports`, and some in `output`.
     pub(super) held_count: usize,
     /// Executed reports, whose acknowledgements will form groups.
@@ -88,6 +93,7 @@ impl Connection {
             subscription: Subscription::default(),
             recovery_request: None,
             seals: SealState::default(),
+            certificate_sender: None,
             held_reports: Vec::new(),
             held_count: 0,
             next_write_us: 0,
@@ -182,6 +188,11 @@ impl Connection {
                         (context.verifier).write_key_response(context.identity, &request, output);
                     }
                 }
+                Some(DeviceFrame::Certificate(frame)) => match self.certificate_sender.take() {
+                    Some(device) => (context.fork_detector)
+                        .add_certificate(ShownCertificate::Answer(device, frame.decode()?)),
+                    None => return Err(ConnectionError::UnrequestedCertificate),
+                },
                 Some(DeviceFrame::Ping) => {
                     if self.limiter.admit_ping() && self.reserve_output().is_some() {
                         let link_count = context.link_frames.count_links();
@@ -337,6 +348,11 @@ impl Connection {
             self.limiter.is_suspended = false;
         } else if self.first_senders.is_empty() {
             self.limiter.is_suspended = true;
+        }
+        if self.first_senders.is_empty() && self.subscription.has_history {
+            self.certificate_sender = Some(sender.0);
+            self.seals.pending_history =
+                Some(context.fork_detector.create_history_frame(context.now));
         }
         self.first_senders.push(sender);
     }

@@ -22,7 +22,7 @@ pub use senders::MAX_CONNECTIONS_PER_SENDER;
 pub use statements::ServedStatements;
 pub use upgrade::SharedUpgradeReport;
 
-use crate::{ConnectionId, Received};
+use crate::{ConnectionId, ForkDetector, Received};
 use connection::{Connection, IDLE_BUFFER_BYTES};
 use links::LinkFrames;
 use receive_context::{ReceiveContext, Verifier};
@@ -80,6 +80,7 @@ pub struct DeviceEndpoint {
     link_frames: LinkFrames,
     statements: Arc<ServedStatements>,
     upgrade_report: SharedUpgradeReport,
+    fork_detector: ForkDetector,
     connections: Connections,
     /// The connections that have held answers.
     holding_connections: Vec<ConnectionId>,
@@ -109,6 +110,7 @@ impl DeviceEndpoint {
             link_frames: LinkFrames::default(),
             statements: Arc::default(),
             upgrade_report: SharedUpgradeReport::default(),
+            fork_detector: ForkDetector::default(),
             connections: Connections::default(),
             holding_connections: Vec::new(),
             group_buffer: InputList::default(),
@@ -117,6 +119,12 @@ impl DeviceEndpoint {
             flow_status: FlowStatus::default(),
             statistics: EndpointStatistics::default(),
         }
+    }
+
+    /// Passes the certificates that devices show to `detector`.
+    pub fn with_fork_detector(mut self, detector: ForkDetector) -> Self {
+        self.fork_detector = detector;
+        self
     }
 
     /// Adds a connection, and queues its `Hello`. `serial` must increase with each connection of
@@ -181,6 +189,7 @@ impl DeviceEndpoint {
             link_frames: &self.link_frames,
             statements: &self.statements,
             upgrade_report: &self.upgrade_report,
+            fork_detector: &self.fork_detector,
             senders: &mut self.senders,
             received,
             group_buffer: &mut self.group_buffer,

@@ -51,6 +51,7 @@ pub(super) struct ReceiveContext<'a> {
     pub(super) link_frames: &'a LinkFrames,
     pub(super) statements: &'a ServedStatements,
     pub(super) upgrade_report: &'a super::SharedUpgradeReport,
+    pub(super) fork_detector: &'a crate::ForkDetector,
     pub(super) senders: &'a mut SenderTable,
     pub(super) received: &'a mut Received,
     pub(super) group_buffer: &'a mut InputList,

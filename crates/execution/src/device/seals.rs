@@ -1,7 +1,7 @@
 //! Seals the answers of a connection whose device has sent a nonce.
 
 use vumara_protocol::frame::{
-    KeyName, NonceFrame, Sealer, compute_key_digest, write_key_proof_frame,
+    HistoryFrame, KeyName, NonceFrame, Sealer, compute_key_digest, write_key_proof_frame,
 };
 use vumara_protocol::{Challenge, Identity, SecretSource, Signature, SignatureDomain};
 
@@ -13,6 +13,8 @@ pub(super) struct SealState {
     is_key_proof_due: bool,
     /// Kept, so that a connection costs at most one signature.
     key_proof: Option<Signature>,
+    /// Precedes the next frames. By itself it would cost a packet, and look like a response to an input.
+    pub(super) pending_history: Option<HistoryFrame>,
 }
 
 impl SealState {
@@ -61,7 +63,10 @@ impl SealState {
 
     /// Appends `frames` to `output`, with seals if the device has asked for them.
     #[inline]
-    pub(super) fn write_frames(&self, link_count: u32, frames: &[u8], output: &mut Vec<u8>) {
+    pub(super) fn write_frames(&mut self, link_count: u32, frames: &[u8], output: &mut Vec<u8>) {
+        if let Some(frame) = self.pending_history.take() {
+            frame.write_frame(output);
+        }
         match &self.sealer {
             Some(sealer) => sealer.write_frames(link_count, frames, output),
             None => output.extend_from_slice(frames),

@@ -40,6 +40,11 @@ impl Executor {
         self.check_failure();
         let state = self.state.take()?;
         self.is_executing = true;
+        (self.fork_detector).check_batch(
+            &batch,
+            self.replies.identity.replica,
+            self.chain.current(),
+        );
         let is_checkpoint = is_checkpoint || self.upgrade_tick == Some(batch.id().tick);
         Some(BatchJob {
             state,

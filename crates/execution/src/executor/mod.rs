@@ -20,7 +20,9 @@ pub use routes::MAX_ROUTES_PER_DEVICE;
 use crate::state::get_roster;
 use crate::state::session::Session;
 use crate::state::table::DeviceTable;
-use crate::{Arrival, CheckpointJob, ExecutedBatch, Implementation, Outbox, StateMachine};
+use crate::{
+    Arrival, CheckpointJob, ExecutedBatch, ForkDetector, Implementation, Outbox, StateMachine,
+};
 use failed_opens::FailedOpens;
 use notifier::Notifier;
 use relay::{Requester, Responder};
@@ -91,6 +93,7 @@ pub struct Executor {
     has_missed_notifications: bool,
     routes: Routes,
     failed_opens: FailedOpens,
+    fork_detector: ForkDetector,
     replies: Replies,
     notifier: Notifier,
     requester: Requester,
@@ -128,6 +131,7 @@ impl Executor {
             implementation,
             routes: Routes::new(table.clone()),
             failed_opens: FailedOpens::default(),
+            fork_detector: ForkDetector::default(),
             table,
             state: None,
             is_executing: false,
@@ -154,6 +158,12 @@ impl Executor {
     #[must_use]
     pub fn with_revoked_observers(mut self, observers: BTreeSet<u16>) -> Self {
         self.revocations.configured = observers;
+        self
+    }
+
+    /// Passes each batch to `detector`.
+    pub fn with_fork_detector(mut self, detector: ForkDetector) -> Self {
+        self.fork_detector = detector;
         self
     }
 

@@ -1,4 +1,4 @@
-//! Receipts and session hints.
+//! Receipts, session hints and shown certificates.
 
 use crate::driver::{Connection, Replica};
 use crate::inputs::*;
@@ -6,7 +6,7 @@ use vumara_consensus::FlowStatus;
 use vumara_execution::Received;
 use vumara_protocol::DeviceId;
 use vumara_protocol::frame::{
-    ReplicaFrame, SessionHint, Subscription, write_receipt_request_frame,
+    CertificateFrame, ReplicaFrame, SessionHint, Subscription, write_receipt_request_frame,
 };
 
 /// Returns the delay and the share.
@@ -96,4 +96,48 @@ fn only_an_open_with_a_wrong_session_gets_a_hint() {
         frame,
         "the open arrived during a batch"
     );
+}
+
+#[test]
+fn a_connection_may_show_one_certificate_after_a_subscription_and_a_valid_input() {
+    let mut replica = Replica::start();
+    let answer = vumara_protocol::Answer {
+        device: DeviceId(TRAINS[0]),
+        input_digest: Default::default(),
+        outcome: vumara_protocol::Outcome::Executed,
+        session: 1,
+        height: 9,
+        batch_time_ms: 9,
+        decision: Vec::new(),
+    };
+    let (proofs, mut certificate) = (Vec::new(), Vec::new());
+    CertificateFrame::write_frame(
+        &mut certificate,
+        &vumara_protocol::AnswerCertificate { answer, proofs },
+    );
+    for (has_history, has_input) in [(false, true), (true, false), (true, true)] {
+        let (connection, mut frame) = (replica.connect(), Vec::new());
+        Subscription {
+            has_history,
+            ..Subscription::default()
+        }
+        .write_frame(&mut frame);
+        replica.send_bytes(connection, &frame).unwrap();
+        if has_input {
+            replica.send_input(connection, &create_open(TRAINS[0], 0, 1));
+        }
+        assert!(replica.read_bytes(connection).is_empty());
+        (replica.send_bytes(connection, &vumara_protocol::frame::PING_FRAME)).unwrap();
+        let bytes = replica.read_bytes(connection);
+        let is_requested = matches!(
+            ReplicaFrame::parse(&mut &bytes[..]),
+            Ok(Some(ReplicaFrame::History(_)))
+        );
+        assert_eq!(is_requested, has_history && has_input);
+        assert_eq!(
+            replica.send_bytes(connection, &certificate).is_ok(),
+            is_requested
+        );
+        assert!(replica.send_bytes(connection, &certificate).is_err());
+    }
 }

@@ -101,10 +101,13 @@ impl Follower {
     pub fn run(mut self, status: &Mutex<FollowerStatus>, shutdown: &Shutdown) -> Result<()> {
         // The observer may have stopped before it stored the links in its newest records.
         self.keys = self.log.read_keys()?;
+        (self.sources).set_finalization(self.log.get_highest_finalization());
         while !shutdown.is_requested() {
             *status.lock() = self.get_status();
             if self.log.position().fork.is_some() {
-                std::thread::sleep(POLL_INTERVAL);
+                // Each new connection shows its replica the recorded history.
+                self.request_batches();
+                while self.sources.receive_response(self.request_due_at).is_some() {}
             } else if self.log.is_waiting_for_space() {
                 std::thread::sleep(POLL_INTERVAL);
                 self.log.run_maintenance()?;
@@ -213,6 +216,7 @@ impl Follower {
         };
         self.log.record_receipt(run, receipt)?;
         self.log.append_run(run)?;
+        (self.sources).set_finalization(self.log.get_highest_finalization());
         self.record_progress();
         Ok(())
     }

@@ -6,9 +6,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
+use parking_lot::Mutex;
 use vumara_config::{ClusterConfig, ObserverKeys};
 use vumara_consensus::message::{Request, Response};
-use vumara_protocol::{REPLICA_COUNT, ReplicaId, ReplicaMask};
+use vumara_protocol::{Certificate, REPLICA_COUNT, ReplicaId, ReplicaMask};
 use vumara_service::follower::FollowerClient;
 
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -38,6 +39,8 @@ struct Source {
 /// Dropping it ends the threads, each after its current request.
 pub struct Sources {
     sources: Vec<Source>,
+    /// What each new connection shows its replica, which may have started from an old copy.
+    finalization: Arc<Mutex<Option<Certificate>>>,
     responses: Receiver<(ReplicaId, io::Result<Response>)>,
 }
 
@@ -45,15 +48,26 @@ impl Sources {
     pub fn start(config: &ClusterConfig, keys: &ObserverKeys) -> io::Result<Self> {
         let cluster = config.to_cluster();
         let (response_sender, responses) = crossbeam_channel::bounded(REPLICA_COUNT);
+        let finalization = Arc::<Mutex<Option<Certificate>>>::default();
         let start_source = |replica: ReplicaId| {
-            let keys = keys.clone();
+            let (keys, finalization) = (keys.clone(), Arc::clone(&finalization));
             let (requests, receiver) = crossbeam_channel::bounded(MAX_QUEUED_REQUESTS);
             let address = config.get_replica(replica).addresses.follower;
             let (cluster, responses) = (Arc::clone(&cluster), response_sender.clone());
             let mut connection = None;
             let mut fetch_response = move |request: Request| {
-                let connect =
-                    || FollowerClient::connect(address, &cluster, replica, &keys, RESPONSE_TIMEOUT);
+                let connect = || {
+                    let mut client = FollowerClient::connect(
+                        address,
+                        &cluster,
+                        replica,
+                        &keys,
+                        RESPONSE_TIMEOUT,
+                    )?;
+                    let certificate = finalization.lock().clone();
+                    certificate.map_or(Ok(()), |it| client.show_finalization(&it))?;
+                    io::Result::Ok(client)
+                };
                 let mut client = connection.take().map_or_else(connect, Ok)?;
                 let response = client.fetch_response(&request)?;
                 connection = Some(client);
@@ -76,7 +90,16 @@ impl Sources {
         let sources = ReplicaId::all()
             .map(start_source)
             .collect::<io::Result<_>>()?;
-        Ok(Self { sources, responses })
+        Ok(Self {
+            sources,
+            finalization,
+            responses,
+        })
+    }
+
+    /// Makes later connections show `certificate`.
+    pub fn set_finalization(&self, certificate: Option<&Certificate>) {
+        *self.finalization.lock() = certificate.cloned();
     }
 
     /// Returns the replicas that have neither failed nor lied recently.

@@ -93,6 +93,7 @@ pub struct LogWriter {
     labels: LabelMonitor,
     segment: Option<OpenSegment>,
     last_batch: BatchId,
+    highest_finalization: Option<Certificate>,
     position: LogPosition,
     unsynced_since: Option<Instant>,
     retention_checked_at: Instant,
@@ -122,6 +123,7 @@ impl LogWriter {
             labels: LabelMonitor::new(LabelRecord::default(), Label::default()),
             segment: None,
             last_batch: config.genesis.batch,
+            highest_finalization: None,
             position: LogPosition::default(),
             unsynced_since: None,
             retention_checked_at: Instant::now(),
@@ -144,6 +146,20 @@ impl LogWriter {
     /// The batch that the next run must extend.
     pub fn last_batch(&self) -> BatchId {
         self.last_batch
+    }
+
+    /// Returns the epoch's highest recorded finalization. It is above [`Self::last_batch`] while a new
+    /// segment records batches again.
+    pub fn get_highest_finalization(&self) -> Option<&Certificate> {
+        self.highest_finalization.as_ref()
+    }
+
+    fn record_finalization(&mut self, certificate: &Certificate) {
+        if (self.highest_finalization.as_ref())
+            .is_none_or(|it| it.statement < certificate.statement)
+        {
+            self.highest_finalization = Some(certificate.clone());
+        }
     }
 
     /// The extent of the log.
@@ -199,6 +215,7 @@ impl LogWriter {
         self.position.end = Some((segment.file.clone(), segment.length));
         self.position.byte_count += bytes.len() as u64;
         self.unsynced_since.get_or_insert_with(Instant::now);
+        self.record_finalization(&run.finalization);
         Ok(())
     }
 
@@ -429,6 +446,8 @@ impl LogWriter {
         }
         let last_run = last_payload.map(|payload| decode_record(&records, &payload));
         let last_finalization = last_run.transpose()?.map(|run| run.finalization);
+        (header.previous_end.iter().chain(&last_finalization))
+            .for_each(|it| self.record_finalization(it));
         self.last_batch =
             (last_finalization.as_ref()).map_or(Ok(header.start_batch()), get_finalized_batch)?;
         self.segment = Some(OpenSegment {

@@ -8,7 +8,9 @@ use serde_json::json;
 use vumara_authority::{Encoding, Request, SegmentId, SensorState};
 use vumara_protocol::{Input, InputKind};
 
-use crate::chain::{BLOCK_COUNT, LAST_HEIGHT, create_input, get_time_ms, list_inputs};
+use crate::chain::{
+    BLOCK_COUNT, Chain, LAST_HEIGHT, UNLIMITED, create_input, get_time_ms, list_inputs,
+};
 use crate::mock::Behaviour::*;
 use crate::mock::{Observer, start_replicas};
 
@@ -215,6 +217,22 @@ fn saves_the_evidence_of_a_fork_and_follows_no_second_history() {
         assert!(chain.open_log().unwrap().fork.unwrap().contains(".fork"));
         assert_eq!(chain.verify_log().unwrap().last_batch, recorded);
     }
+}
+
+#[test]
+fn keeps_its_highest_finalization_through_a_new_segment_and_a_restart() {
+    let chain = Chain::create();
+    let get_tick = |writer: &vumara_observer::log::LogWriter| {
+        writer
+            .get_highest_finalization()
+            .map(|it| it.statement.tick())
+    };
+    let mut writer = chain.write_log(&[(0, 20)]);
+    let expected = Some(writer.last_batch().tick);
+    chain.start_segment(&mut writer, 10);
+    assert_eq!(get_tick(&writer), expected);
+    drop(writer);
+    assert_eq!(get_tick(&chain.open_writer(UNLIMITED)), expected);
 }
 
 #[test]

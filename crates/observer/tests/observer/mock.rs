@@ -12,7 +12,7 @@ use vumara_consensus::message::{Request, Response};
 use vumara_observer::{ObserverOptions, run_observer};
 use vumara_protocol::{Batch, CheckpointVote, SnapshotImage, Statement};
 use vumara_service::Shutdown;
-use vumara_service::follower::{Admission, Greeting, encode_frame};
+use vumara_service::follower::{Admission, FollowerMessage, Greeting, encode_frame};
 
 use crate::chain::{Chain, LAST_HEIGHT, UNLIMITED, find_implementation};
 
@@ -178,9 +178,12 @@ fn serve_connection(
         }
         frame = match admission.take() {
             Some(admission) => encode_frame(&admission),
-            None => {
-                encode_frame(&script.serve_request(index, behaviour, borsh::from_slice(&bytes)?))
-            }
+            None => match borsh::from_slice(&bytes)? {
+                FollowerMessage::Request(request) => {
+                    encode_frame(&script.serve_request(index, behaviour, request))
+                }
+                FollowerMessage::Finalization(_) => Vec::new(),
+            },
         };
     }
 }

@@ -23,6 +23,8 @@ pub struct Subscription {
     pub has_session_hints: bool,
     /// With `has_notifications`, an [`OccupationFrame`] replaces the notifications that it can express.
     pub has_occupations: bool,
+    /// One [`super::HistoryFrame`], before the first response after the connection's first valid input.
+    pub has_history: bool,
 }
 
 impl Subscription {
@@ -31,6 +33,7 @@ impl Subscription {
         has_notifications: true,
         has_session_hints: false,
         has_occupations: false,
+        has_history: false,
     };
 
     /// Appends the Subscribe frame to `output`.
@@ -39,7 +42,8 @@ impl Subscription {
             body.push(
                 u8::from(self.has_notifications)
                     | u8::from(self.has_session_hints) << 1
-                    | u8::from(self.has_occupations) << 2,
+                    | u8::from(self.has_occupations) << 2
+                    | u8::from(self.has_history) << 3,
             );
         });
     }
@@ -51,6 +55,7 @@ impl Subscription {
             has_notifications: kinds & 1 != 0,
             has_session_hints: kinds & 2 != 0,
             has_occupations: kinds & 4 != 0,
+            has_history: kinds & 8 != 0,
         })
     }
 }

@@ -4,6 +4,7 @@
 //! also covers the connection's challenge and the device's newest nonce, so only the process that
 //! serves the connection can make it, and only after the device has chosen that nonce.
 
+use super::history::HISTORY_TYPE;
 use super::{HELLO_TYPE, keys::KEY_RESPONSE_TYPE, link::LINK_TYPE, split_frame, write_frame};
 use crate::reader::Reader;
 use crate::{Challenge, DecodeError, DeviceId, Digest, HashDomain, MacKey, MacTag, Signature};
@@ -113,7 +114,7 @@ impl Sealer {
             let frame = &start[..start.len() - frames.len()];
             match frame_type {
                 SEAL_TYPE => continue,
-                HELLO_TYPE | LINK_TYPE | KEY_PROOF_TYPE | KEY_RESPONSE_TYPE => {}
+                HELLO_TYPE | HISTORY_TYPE | LINK_TYPE | KEY_PROOF_TYPE | KEY_RESPONSE_TYPE => {}
                 _ => write_frame(output, SEAL_TYPE, |body| {
                     body.extend_from_slice(&self.nonce);
                     body.extend_from_slice(&configuration_number.to_le_bytes());

@@ -1,6 +1,7 @@
-//! Runs a replica in one epoch after another. A recovery stops it for good in the old epoch, and it
+//! Runs a replica in one epoch after another. A recovery or a fork stops it for good in the old epoch, and it
 //! then waits in standby until `vumara recover install` has installed the new one.
 
+mod fork;
 mod marker;
 mod standby;
 mod watcher;
@@ -14,6 +15,7 @@ use anyhow::{Result, ensure};
 use vumara_service::upgrade::{Installation, ProgramState, create_successor};
 use vumara_storage::OsFileSystem;
 
+pub use self::fork::{FORK_FILE, read_fork};
 pub use self::marker::StopMarker;
 pub(crate) use self::watcher::{EpochWatcher, SharedStatements};
 use crate::lifecycle::{Shutdown, ThreadGroup};

@@ -1,5 +1,5 @@
 //! A replica that has stopped for good. Once it knows the manifest of a later epoch, it serves that
-//! to the devices that still know only its address.
+//! to the devices that still know only its address. After a fork, it answers HTTP requests with the cause.
 
 use std::io;
 use std::net::SocketAddr;
@@ -16,8 +16,9 @@ use vumara_protocol::Challenge;
 use vumara_protocol::frame::{DeviceFrame, Hello, PONG_FRAME, PROTOCOL_VERSION};
 use vumara_service::{Shutdown, ThreadGroup, accept_connections};
 
-use super::{EpochWatcher, StopMarker};
+use super::{EpochWatcher, StopMarker, read_fork};
 use crate::ReplicaConfig;
+use crate::http::{MAX_HTTP_CONNECTION_COUNT, serve_stop_cause};
 use crate::socket::bind_listener;
 use crate::upgrade::take_inherited_listener;
 
@@ -49,6 +50,14 @@ pub(super) fn wait_for_installation(
     let (config, watcher) = (config.clone(), Arc::clone(watcher));
     threads.spawn_thread("standby", move |shutdown| {
         let runtime = (tokio::runtime::Builder::new_current_thread().enable_all()).build()?;
+        if let Some(fork) = read_fork(&config.data_directory) {
+            let published = watcher
+                .cluster
+                .get_replica(config.replica_index)
+                .addresses
+                .http;
+            runtime.spawn(serve_fork(config.listen.http.unwrap_or(published), fork));
+        }
         runtime.spawn(serve_manifest(config, watcher));
         runtime.block_on(async {
             while !shutdown.is_requested() {
@@ -60,12 +69,22 @@ pub(super) fn wait_for_installation(
     threads.join_threads()
 }
 
+async fn serve_fork(address: SocketAddr, fork: String) {
+    match bind_port(address) {
+        Ok(listener) => {
+            let serve = |stream| serve_stop_cause(stream, format!("{fork}: run `vumara recover`"));
+            accept_connections(listener, MAX_HTTP_CONNECTION_COUNT, serve).await;
+        }
+        Err(error) => tracing::warn!(%address, %error, "cannot report the fork over HTTP"),
+    }
+}
+
 async fn serve_manifest(config: ReplicaConfig, watcher: Arc<EpochWatcher>) {
     let (cluster, replica) = (&watcher.cluster, config.replica_index);
     let address = (config.listen.device).unwrap_or(cluster.get_replica(replica).addresses.device);
     let listener = loop {
         if watcher.get_newest_epoch() > watcher.epoch
-            && let Ok(listener) = bind_device_port(address)
+            && let Ok(listener) = bind_port(address)
         {
             break listener;
         }
@@ -86,7 +105,7 @@ async fn serve_manifest(config: ReplicaConfig, watcher: Arc<EpochWatcher>) {
 }
 
 /// A program that an upgrade has started keeps its predecessor's listener open.
-fn bind_device_port(address: SocketAddr) -> io::Result<TcpListener> {
+fn bind_port(address: SocketAddr) -> io::Result<TcpListener> {
     let listener = take_inherited_listener(address).map_or_else(|| bind_listener(address), Ok)?;
     TcpListener::from_std(OwnedFd::from(listener).into())
 }

@@ -10,16 +10,17 @@ use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use vumara_config::{
     ClusterConfig, ClusterDirectory, StatementLog, read_statements, write_statements,
 };
-use vumara_execution::ServedStatements;
+use vumara_execution::{ForkDetector, ServedStatements};
 use vumara_protocol::{REPLICA_COUNT, ReplicaId, SignedStatement};
 use vumara_service::{Shutdown, fetch_statements};
 
 use super::StopMarker;
+use super::fork::{read_fork, record_fork};
 use crate::ReplicaConfig;
 use crate::status::StatusBoard;
 
@@ -38,6 +39,8 @@ pub(crate) struct EpochWatcher {
     pub served: SharedStatements,
     /// Shows the peers' addresses and links while the replica runs.
     pub status: OnceLock<Arc<StatusBoard>>,
+    /// Present while the replica runs.
+    pub fork_detector: OnceLock<ForkDetector>,
     config: ReplicaConfig,
     /// With the links that the replica had stored at its start.
     pub(super) cluster: ClusterConfig,
@@ -77,6 +80,7 @@ impl EpochWatcher {
             epoch: cluster.epoch,
             served: Arc::default(),
             status: OnceLock::new(),
+            fork_detector: OnceLock::new(),
             config: config.clone(),
             cluster,
             log: Mutex::default(),
@@ -95,6 +99,7 @@ impl EpochWatcher {
     pub fn find_stop_cause(&self) -> Option<String> {
         let (markers, epoch) = (StopMarker::list_all(&self.config), self.get_newest_epoch());
         let cause = match markers.unwrap_or_default().first() {
+            _ if let Some(fork) = read_fork(&self.config.data_directory) => fork,
             Some(marker) => format!("{} exists", marker.path.display()),
             None if epoch > self.epoch => format!("the recovery keys have begun epoch={epoch}"),
             None if self.has_stopped() => "a recovery has replaced its files".into(),
@@ -184,6 +189,11 @@ impl EpochWatcher {
         let (mut file_versions, mut scheduled_at) = (None, Instant::now());
         while !shutdown.is_requested() && !is_done() {
             thread::sleep(POLL_INTERVAL);
+            if let Some(fork) = self.fork_detector.get().and_then(ForkDetector::find_fork)
+                && !self.has_stopped()
+            {
+                record_fork(&self.config, self.epoch, &fork).context(fork)?;
+            }
             let versions = Some(self.list_file_versions());
             if std::mem::replace(&mut file_versions, versions) != versions {
                 self.read_files();

@@ -30,7 +30,9 @@ use std::sync::Arc;
 use upgrade::{Conversion, UpgradeThread};
 use vumara_change::{Chain, KeySchedule};
 use vumara_consensus::{Node, NodeStatus, StartState};
-use vumara_execution::{DeviceEndpoint, Executor, Implementation, read_snapshot_chain};
+use vumara_execution::{
+    DeviceEndpoint, Executor, ForkDetector, Implementation, read_snapshot_chain,
+};
 use vumara_protocol::Identity;
 
 /// How far a correct wall clock may be from the true time.
@@ -44,6 +46,8 @@ pub(crate) enum Halt {
     },
     Converted,
     KeyRetired,
+    /// See [`ForkDetector::find_fork`].
+    Forked(String),
     WriteFailed,
     CrashDue,
 }
@@ -51,6 +55,7 @@ pub(crate) enum Halt {
 struct Process {
     started_at: Micros,
     schedule: Arc<KeySchedule>,
+    fork_detector: ForkDetector,
     links: LinkFetches,
     clock_skew_ms: i64,
     ordering: OrderingThread,
@@ -78,6 +83,8 @@ impl Process {
 pub(crate) struct Host {
     pub(crate) id: HostId,
     pub(crate) is_paused: bool,
+    /// A fork has stopped it for good.
+    pub(crate) is_forked: bool,
     /// Whether a process would exit at once, because it has the old key.
     pub(crate) is_key_retired: bool,
     /// The links that were copied along with the newest key.
@@ -96,6 +103,7 @@ impl Host {
         Self {
             id,
             is_paused: false,
+            is_forked: false,
             is_key_retired: false,
             installed_chain: None,
             remaining_action_count: None,
@@ -144,6 +152,7 @@ impl Host {
         let deployment = &world.deployment;
         let mut snapshots = self.disk.snapshots.values();
         let snapshot = snapshots.next_back().unwrap_or(&deployment.genesis);
+        let fork_detector = ForkDetector::new(snapshot.checkpoint.batch.height);
         let start = StartState {
             upgrade: self.create_upgrade_start(snapshot, deployment.cluster.epoch, is_admitted),
             has_version_1_genesis: world.config.has_version_1_genesis
@@ -162,6 +171,7 @@ impl Host {
         let configuration = deployment.configuration.clone();
         let secret = deployment.master_secrets[replica.index()];
         let mut endpoint = DeviceEndpoint::new(identity.clone(), secret, 0)
+            .with_fork_detector(fork_detector.clone())
             .with_key_table(deployment.key_tables[replica.index()].clone());
         endpoint.set_statements(match world.config.faulty.contains(replica) {
             true => &deployment.false_statements,
@@ -186,12 +196,11 @@ impl Host {
                 start,
                 0,
             )),
-            execution: ExecutionThread::new(Executor::new(
-                identity,
-                configuration,
-                implementation,
-                1,
-            )),
+            execution: ExecutionThread::new(
+                Executor::new(identity, configuration, implementation, 1)
+                    .with_fork_detector(fork_detector.clone()),
+            ),
+            fork_detector,
             log: LogThread::default(),
             upgrade: UpgradeThread::default(),
             snapshots: SnapshotThread::default(),
@@ -325,6 +334,9 @@ impl Host {
             process.run_execution(self.id, world);
             if self.defects.count_effects() > effect_count {
                 world.record_defect(self.id.replica);
+            }
+            if let Some(fork) = process.fork_detector.find_fork() {
+                return Err(Halt::Forked(fork));
             }
         }
         if process.snapshots.next_deadline() <= world.now {

@@ -161,6 +161,7 @@ impl Process {
             }
             thread.node.add_inputs(&inputs);
         }
+        (self.fork_detector).date_certificates(thread.node.read_elapsed_clock_ms(now));
         for action in thread.actions.insert(thread.node.poll(now)) {
             if let Action::Send {
                 recipients,

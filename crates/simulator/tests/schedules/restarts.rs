@@ -473,16 +473,52 @@ fn partition_of_ten_minutes_leaves_no_backlog() {
     cluster.finish_within(200);
 }
 
+/// Starts all replicas from copies that are `age_ms` old, while no device reaches them for `isolation_ms`.
+fn restore_all_disks(age_ms: u64, isolation_ms: u64) -> Cluster {
+    let mut cluster = Cluster::start(Config::default());
+    cluster.simulation.copy_disks();
+    cluster.run_for_ms(age_ms);
+    let outage = cluster.stop_replicas(&ALL);
+    (ALL.iter()).for_each(|replica| cluster.simulation.damage_disk(*replica, Damage::Rollback));
+    let isolations = Vec::from_iter((0..vumara_simulator::CLIENT_COUNT).map(|client_index| {
+        let replicas = to_mask(&ALL);
+        (cluster.simulation).begin_fault(Fault::DeviceIsolation {
+            client_index,
+            replicas,
+        })
+    }));
+    cluster.simulation.end_fault(outage);
+    cluster.run_for_ms(isolation_ms);
+    (isolations.into_iter()).for_each(|it| cluster.simulation.end_fault(it));
+    cluster
+}
+
 /// No replica can tell its copy from its current disk. See `journal/rollback-and-forged-addresses.md`.
 #[test]
 #[should_panic(expected = "check: Agreement")]
 fn restoring_all_data_directories_from_copies_keeps_one_history() {
-    let mut cluster = Cluster::start(Config::default());
-    cluster.simulation.copy_disks();
-    cluster.run_for_ms(1_000);
-    let outage = cluster.stop_replicas(&ALL);
-    (ALL.iter()).for_each(|replica| cluster.simulation.damage_disk(*replica, Damage::Rollback));
-    cluster.simulation.end_fault(outage);
+    let mut cluster = restore_all_disks(1_000, 0);
     cluster.run_for_ms(2_000);
     assert_eq!(cluster.simulation.report().violations, []);
+}
+
+/// Three stopped replicas end the ordering. In the last case, the devices' heights have been used again.
+#[test]
+fn restored_cluster_stops_within_3_s_of_a_certificate_that_it_lacks() {
+    for (age_ms, isolation_ms) in [(1_000, 0), (20_000, 0), (20_000, 5_000), (300, 60_000)] {
+        let mut cluster = restore_all_disks(age_ms, isolation_ms);
+        let count_stopped = |it: &Cluster| {
+            ALL.iter()
+                .filter(|replica| it.simulation.is_forked(**replica))
+                .count()
+        };
+        assert_eq!(count_stopped(&cluster), 0);
+        let duration_us = cluster.wait_until(|it| count_stopped(it) >= 3);
+        println!("age_ms={age_ms} isolation_ms={isolation_ms} duration_us={duration_us}");
+        assert!(duration_us < 3 * SECOND);
+        cluster.run_for_ms(1_000);
+        let answer_count = cluster.simulation.answers().len();
+        cluster.run_for_ms(5_000);
+        assert_eq!(cluster.simulation.answers().len(), answer_count);
+    }
 }
