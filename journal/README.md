@@ -5,6 +5,13 @@ Each entry records one design decision: the problem, the options tried, their nu
 
 [`bugs/`](bugs/) has one entry for each bug. The changelog calls commit 8392d80 version 0.2.0, and commit b7aab04 version 0.3.0.
 
+## Specified, and not built yet
+
+- [specifications/radio](specifications/radio.md): encrypted datagrams, TLS streams, incarnations, journeys and the one client.
+- [specifications/rules](specifications/rules.md): routes and locks, overlaps, single lines, possessions, coupling and journeys.
+- [radio-design](radio-design.md) and [interlocking-design](interlocking-design.md): the options, and what the measurements and the model check corrected.
+- [review-of-specifications](review-of-specifications.md): a second reader's counterexamples.
+
 ## Ordering
 
 - [parallel-sets](parallel-sets.md): why every replica proposes a set, and there is no leader.
