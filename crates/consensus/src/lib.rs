@@ -15,6 +15,7 @@ mod flow;
 mod interface;
 mod late_bound;
 mod ledger;
+mod link_queues;
 mod lister;
 mod listing_window;
 pub mod live_votes;

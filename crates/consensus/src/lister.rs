@@ -8,10 +8,8 @@
 //! - **From 200,000 devices on:** Only 3 caught-up owners list an unchanged report at once, and 5 a
 //!   request or a changed report. Two more do if it is not final half a latency after their tick,
 //!   and then the rest.
-//! - **Backlog:** A replica has room for as many inputs as it completes in 350 ms, and at least
-//!   32,768, or up to 3 times that if its syncs are slow. Unchanged reports wait in order of
-//!   arrival, and all owners list up to the arrival time for which 5 have room, or 4 of 5, so their
-//!   listings match. A replica that lags in applying ticks lists none that may be final. Other inputs
+//! - **Backlog:** Unchanged reports wait in order of arrival until the owner's [window](crate::listing_window)
+//!   has room. A replica that lags in applying ticks lists none that may be final. Other inputs
 //!   go first: commands, changed reports and requests, each with a share of the set.
 //! - **Saturation:** Over the first 350 ms of a backlog, the tick interval rises to 32 ms, as far as the sets stay
 //!   under 75% of their limit. From then on the hop bound falls over about 2.5 s instead of at once. Both end
@@ -25,10 +23,11 @@
 //!   devices that ignore receipts cause further shedding.
 //! - **Padding:** A set over 4 times the recent third largest, plus 1,024 inputs or 32 KB, is
 //!   echoed as absent. Correct owners stay within half of that factor, in inputs and in bytes, except
-//!   with the backlog of an outage.
+//!   with the backlog of a long tick or an outage.
 
 use crate::flow::{FlowStatus, MIN_BACKLOG_AGE, Throttle};
 use crate::ledger::AppliedTick;
+use crate::link_queues::LinkQueues;
 use crate::listing_window::{ListingWindow, SetBudget};
 use crate::message::InputSet;
 use crate::peers::Peers;
@@ -38,7 +37,7 @@ use crate::saturation::Saturation;
 use crate::set_sizes::SetSizes;
 use crate::timing::{MAX_TICK_INTERVAL, SHED_DURATION, TARGET_LATENCY, TICKS_IN_FLIGHT};
 use crate::{Limits, MAX_SET_INPUTS, Micros, SECOND, Settings};
-use vumara_protocol::{AGREEMENT_QUORUM, DeviceRoster, InputHeader, PackedInputs, ReplicaId};
+use vumara_protocol::{DeviceRoster, InputHeader, PackedInputs, ReplicaId};
 
 /// Four sets of a burst can so take a report of every sensor.
 const BURST_SET_FACTOR: usize = 8;
@@ -49,6 +48,7 @@ const DRAIN_AVERAGING_TIME: Micros = SECOND / 4;
 pub(crate) struct Lister {
     pub(crate) pool: Pool,
     pub(crate) window: ListingWindow,
+    pub(crate) link_queues: LinkQueues,
     pub(crate) set_sizes: SetSizes,
     pub(crate) saturation: Saturation,
     pub(crate) throttle: Throttle,
@@ -87,7 +87,8 @@ impl Lister {
                 Limits::new(&roster),
                 is_large.then(|| Share::new(own)),
             ),
-            window: ListingWindow::new(roster.device_count()),
+            window: ListingWindow::new(&roster),
+            link_queues: LinkQueues::new(),
             set_sizes: SetSizes::default(),
             saturation: Saturation::new(Limits::new(&roster).max_set_inputs),
             throttle: Throttle::default(),
@@ -115,32 +116,6 @@ impl Lister {
     /// Shedding can empty the queue for a moment, so the alarm outlasts the overload.
     pub(crate) fn has_overload_alarm(&self, now: Micros) -> bool {
         self.is_overloaded() || now < self.alarm_end
-    }
-
-    /// Returns how long ago an input without priority must have arrived to fit into this replica's
-    /// window, or 0 if all do.
-    pub(crate) fn compute_admission_age(&self, now: Micros) -> Micros {
-        let room = self.window.compute_room(now);
-        let end_time = room.and_then(|input_count| self.pool.find_admission_end(input_count));
-        end_time.map_or(0, |time| now.saturating_sub(time).max(1))
-    }
-
-    /// Returns the arrival time up to which 5 replicas have room. An input needs 3 listings in one
-    /// period, so owners that each followed their own window would waste most of theirs.
-    fn compute_admission_end(&self, now: Micros, peers: &Peers) -> Micros {
-        let to_end_time = |age: Micros, heartbeat_age: Micros| match age {
-            0 => Micros::MAX,
-            _ => now.saturating_sub(age.saturating_add(heartbeat_age)),
-        };
-        let mut end_times: Vec<_> = (peers.iter_heartbeats(now))
-            .filter(|(_, heartbeat)| heartbeat.restart_nonce.is_none())
-            .map(|(age, heartbeat)| to_end_time(heartbeat.admission_age_us, age))
-            .chain([to_end_time(self.compute_admission_age(now), 0)])
-            .collect();
-        end_times.sort_unstable();
-        // One slow replica of 5 need not keep up with a burst, since 3 others list and answer it.
-        let skipped_count = end_times.len().saturating_sub(AGREEMENT_QUORUM).max(1);
-        end_times[skipped_count.min(end_times.len() - 1)]
     }
 
     /// Returns how long ago this replica's backlog was last too old.
@@ -201,19 +176,20 @@ impl Lister {
         self.pool.record_arrival_time(now);
         let burst_count = self.window.compute_burst_count(interval);
         self.advance_shedding(now, peers);
+        let room = self.window.compute_room(now);
+        let room_end = room.and_then(|input_count| self.pool.find_admission_end(input_count));
         let budget = SetBudget {
             shedding_end: self.shedding_end,
             is_overloaded: self.is_overloaded(),
             input_count: burst_count.min(self.set_sizes.get_max_input_count()),
             byte_count: self.set_sizes.get_max_byte_count(),
             // Bursts would fill a saturated link's queue faster than the hop bound follows, and split ticks.
-            admission_count: match self.is_overloaded() && self.window.compute_room(now).is_some() {
+            admission_count: match self.is_overloaded() && room.is_some() {
                 true => self.window.compute_mean_count(interval),
                 false => burst_count,
             },
-            admission_end: self
-                .compute_admission_end(now, peers)
-                .min(self.lag_start.unwrap_or(Micros::MAX)),
+            admission_end: (room_end.into_iter().chain(self.lag_start).min())
+                .unwrap_or(Micros::MAX),
         };
         let (inputs, weight) = self.pool.take_inputs(tick, budget);
 

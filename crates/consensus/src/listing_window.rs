@@ -1,30 +1,39 @@
 //! Limits the inputs that are listed and not yet executed, so that an overload waits in the pool,
-//! where requests can pass reports, and not in links, disks and execution.
+//! where requests can pass reports, and not in links and execution.
 //!
-//! The rate of completion is what was recently in flight, over its latency. The window is
-//! `TARGET_LATENCY` times that rate. Below capacity it exceeds what is in flight. At capacity it holds
-//! the latency at that target.
+//! Distance, slow disks and liars make a tick long without any overload, so only a queue closes the
+//! window. It is the larger of two weights:
 //!
-//! Two things lower that rate without showing a limit, and do not count. Devices may send in bursts,
-//! so the rate falls only slowly unless sets queue. And liars can hold up every tick with the ballots
-//! on their own sets, during which the other sets use no link, disk or processor.
+//! - **The open size** is one input of every device, and falls to 0 at `MAX_QUEUE_DELAY`. The queue delay
+//!   is the wait of decided sets for execution, or that [in the links](crate::link_queues).
+//! - **The floor** is what this replica completes in `TARGET_LATENCY`. In an overload it holds the
+//!   latency at that target, and the processors busy. A queue in the links reduces it too.
+//!
+//! `journal/listing-window.md` has the measurements and the alternatives.
 
 use crate::timing::TARGET_LATENCY;
-use crate::{Micros, SECOND};
+use crate::{MILLISECOND, Micros, SECOND};
 use std::collections::VecDeque;
-use std::ops::Range;
+use vumara_protocol::DeviceRoster;
 
 /// A request or command costs about as much processor time as this many reports.
 pub(crate) const REQUEST_WEIGHT: usize = 5;
 /// One processor core completes this many reports well within `TARGET_LATENCY`.
 const MIN_WINDOW: usize = 32_768;
-/// A tick waits for up to this many syncs: the one in progress, its horizon's and its vote's.
-const SYNCS_PER_TICK: Micros = 3;
-/// A set holds at most this multiple of the window's mean rate, so a backlog is not sent at once.
+/// The queue delay from which only the floor is left.
+const MAX_QUEUE_DELAY: Micros = 100 * MILLISECOND;
+/// The delay in the links from which only `MIN_WINDOW` is left. A set that queues that long misses its
+/// tick, whose further ballots then take seconds on full links.
+const MAX_LINK_DELAY: Micros = 2 * MAX_QUEUE_DELAY;
+/// A queue delay that has ended is forgotten this many times slower than time passes. Otherwise the
+/// window would open whenever the queue of an overload has drained, and fill it again with a burst.
+const QUEUE_DECAY_DIVISOR: Micros = 10;
+/// Liars can hold up many ticks, and release them at once. Those wait in a queue only as far as they
+/// are executed slower than this multiple of the pace at which they were listed.
+const RELEASE_SPEEDUP: Micros = 2;
+/// A set holds at most this multiple of the proven rate, so a backlog is not sent at once.
 const BURST_FACTOR: usize = 2;
-/// A lower mean latency shows that the window is not what limits the rate.
-const MAX_UNQUEUED_LATENCY: Micros = TARGET_LATENCY * 4 / 5;
-/// The peak rate is then remembered for about this long, which covers several bursts of synchronized devices.
+/// The highest rate is remembered for about this long, which covers several bursts of synchronized devices.
 const PEAK_DECAY_TIME: Micros = 20 * SECOND;
 
 /// What the next set may hold.
@@ -55,39 +64,35 @@ struct ListedSet {
     weight: usize,
     /// Of all sets in flight, when it was the last.
     total_weight: usize,
-    /// For how long it has waited only for the ballots of other sets.
-    blocked_duration: Micros,
-}
-
-impl ListedSet {
-    fn compute_latency(&self, now: Micros) -> Micros {
-        now.saturating_sub(self.listed_at + self.blocked_duration)
-    }
+    /// From when on it waits for execution. `None` until its tick and all earlier ones are decided.
+    due_at: Option<Micros>,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct ListingWindow {
     in_flight: VecDeque<ListedSet>,
+    /// The weight of one input of every device.
+    roster_weight: usize,
+    /// The decaying peaks of the queue delay and of the delay in the links, up to their maximums.
+    queue_delay: Micros,
+    link_delay: Micros,
+    measured_at: Micros,
     /// Recent means over the completed sets. A mean of their ratios would be far too high after a stall.
     mean_total_weight: u64,
     mean_latency: Micros,
-    /// The weight of the completed sets of about one `TARGET_LATENCY`.
+    /// The weight of the completed sets of about one `TARGET_LATENCY`, and its decaying peak.
     recent_weight: u64,
-    /// Its decaying peak since sets last queued.
     peak_weight: u64,
-    /// The ticks whose sets are decided, and wait for the ballots of other sets.
-    blocked_ticks: Range<u64>,
-    blocked_at: Micros,
-    /// The longest recent sync of this replica's log.
-    pub(crate) sync_duration: Micros,
 }
 
 impl ListingWindow {
-    /// Starts with room for the inputs of 1 s. A start follows an outage, whose inputs would
+    /// The floor starts with the inputs of 1 s. A start follows an outage, whose inputs would
     /// otherwise wait for seconds until the measured rate has grown.
-    pub(crate) fn new(device_count: u32) -> Self {
+    pub(crate) fn new(roster: &DeviceRoster) -> Self {
         Self {
-            mean_total_weight: u64::from(device_count) / 2,
+            roster_weight: roster.device_count() as usize
+                + (REQUEST_WEIGHT - 1) * roster.train_count as usize,
+            mean_total_weight: u64::from(roster.device_count()) / 2,
             mean_latency: TARGET_LATENCY,
             ..Self::default()
         }
@@ -105,26 +110,28 @@ impl ListingWindow {
             listed_at: now,
             interval,
             weight,
-            total_weight: self.compute_active_weight() + weight,
-            blocked_duration: 0,
+            total_weight: self.compute_in_flight_weight() + weight,
+            due_at: None,
         });
     }
 
-    /// Records the `ticks` in which this replica's set is decided, and only waits for other sets.
-    pub(crate) fn record_blocked_ticks(&mut self, now: Micros, ticks: Range<u64>) {
-        let elapsed = now.saturating_sub(std::mem::replace(&mut self.blocked_at, now));
-        let ticks = std::mem::replace(&mut self.blocked_ticks, ticks);
-        (self
-            .in_flight
-            .iter_mut()
-            .filter(|set| ticks.contains(&set.tick)))
-        .for_each(|set| set.blocked_duration += elapsed);
+    /// Records that all ticks up to `decided_tick` are decided, and that messages queue for `link_delay`.
+    pub(crate) fn measure_queues(&mut self, now: Micros, decided_tick: u64, link_delay: Micros) {
+        let mut earliest_time = now;
+        for set in (self.in_flight.iter_mut()).take_while(|set| set.tick <= decided_tick) {
+            let due_at = *set.due_at.get_or_insert(earliest_time.max(now));
+            earliest_time = due_at + set.interval / RELEASE_SPEEDUP;
+        }
+        let due_at = self.in_flight.front().and_then(|set| set.due_at);
+        let delay = now.saturating_sub(due_at.unwrap_or(now)).max(link_delay);
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.measured_at, now));
+        let decay = |peak: Micros| peak.saturating_sub(elapsed.div_ceil(QUEUE_DECAY_DIVISOR));
+        self.queue_delay = decay(self.queue_delay).max(delay.min(MAX_QUEUE_DELAY));
+        self.link_delay = decay(self.link_delay).max(link_delay.min(MAX_LINK_DELAY));
     }
 
-    /// Returns the weight of the sets in flight that are not blocked.
-    fn compute_active_weight(&self) -> usize {
-        let active = (self.in_flight.iter()).filter(|set| !self.blocked_ticks.contains(&set.tick));
-        active.map(|set| set.weight).sum()
+    fn compute_in_flight_weight(&self) -> usize {
+        self.in_flight.iter().map(|set| set.weight).sum()
     }
 
     /// Forgets the sets up to `tick`, which this replica skipped.
@@ -138,7 +145,7 @@ impl ListingWindow {
 
     pub(crate) fn complete_through(&mut self, now: Micros, tick: u64) {
         while let Some(set) = self.pop_set(tick) {
-            let latency = set.compute_latency(now).max(set.interval);
+            let latency = now.saturating_sub(set.listed_at).max(set.interval);
             // The means cover about one target latency.
             let update_mean = |mean: u64, sample: u64| {
                 (mean * TARGET_LATENCY + sample * set.interval) / (TARGET_LATENCY + set.interval)
@@ -147,30 +154,36 @@ impl ListingWindow {
             self.mean_latency = update_mean(self.mean_latency, latency);
             self.recent_weight = update_mean(self.recent_weight, 0) + set.weight as u64;
             let peak = self.peak_weight * PEAK_DECAY_TIME / (PEAK_DECAY_TIME + set.interval);
-            self.peak_weight = match self.mean_latency < MAX_UNQUEUED_LATENCY {
-                true => peak.max(self.recent_weight),
-                false => 0,
-            };
+            self.peak_weight = peak.max(self.recent_weight);
         }
     }
 
-    /// Returns the weight that can be completed per `TARGET_LATENCY`.
-    fn compute_completed_weight(&self) -> usize {
-        (self.mean_total_weight * TARGET_LATENCY / self.mean_latency.max(1)).max(self.peak_weight)
-            as usize
+    fn compute_floor(&self) -> usize {
+        let completed_weight = self.mean_total_weight * TARGET_LATENCY / self.mean_latency.max(1);
+        let weight = completed_weight * (MAX_LINK_DELAY - self.link_delay) / MAX_LINK_DELAY;
+        MIN_WINDOW.max(weight as usize)
     }
 
-    /// A slow disk takes as long for few inputs as for many, so fewer in flight would only cause a backlog.
-    /// The smallest window therefore keeps its rate at the latency of the syncs, up to the deadline.
-    fn get_size(&self) -> usize {
-        let latency = (SYNCS_PER_TICK * self.sync_duration).clamp(TARGET_LATENCY, SECOND);
-        (MIN_WINDOW * latency as usize / TARGET_LATENCY as usize)
-            .max(self.compute_completed_weight())
+    /// Returns the part of `weight` that the queue delay leaves.
+    fn reduce_by_queue(&self, weight: usize) -> usize {
+        (weight as u64 * (MAX_QUEUE_DELAY - self.queue_delay) / MAX_QUEUE_DELAY) as usize
     }
 
-    /// Returns the inputs per `tick_interval` that fill the window in `TARGET_LATENCY`.
+    pub(crate) fn compute_open_size(&self) -> usize {
+        self.reduce_by_queue(self.roster_weight)
+    }
+
+    /// Returns whether the open size has let more than the floor into flight.
+    pub(crate) fn exceeds_floor(&self) -> bool {
+        self.compute_open_size()
+            .min(self.compute_in_flight_weight())
+            > self.compute_floor()
+    }
+
+    /// Returns the inputs per `tick_interval` at the rate that this replica has proven to complete.
     pub(crate) fn compute_mean_count(&self, tick_interval: Micros) -> usize {
-        self.get_size() * tick_interval as usize / TARGET_LATENCY as usize
+        let weight = (self.reduce_by_queue(self.peak_weight as usize)).max(self.compute_floor());
+        weight * tick_interval as usize / TARGET_LATENCY as usize
     }
 
     /// Returns the most inputs for a set that covers `tick_interval`.
@@ -186,27 +199,36 @@ impl ListingWindow {
     /// Returns how many more inputs may be in flight, if that is limited.
     pub(crate) fn compute_room(&self, now: Micros) -> Option<usize> {
         // Sets that are still this young cannot exceed the target, even at the burst rate.
-        let is_queueing = (self.in_flight.iter())
-            .any(|set| set.compute_latency(now) >= TARGET_LATENCY / BURST_FACTOR as Micros);
-        is_queueing.then(|| self.get_size().saturating_sub(self.compute_active_weight()))
+        let is_limited =
+            now >= self.find_oldest_listing_time()? + TARGET_LATENCY / BURST_FACTOR as Micros;
+        let size = self.compute_open_size().max(self.compute_floor());
+        is_limited.then(|| size.saturating_sub(self.compute_in_flight_weight()))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{MILLISECOND, SECOND};
+
+    fn create_window(sensor_count: u32, train_count: u32) -> ListingWindow {
+        ListingWindow::new(&DeviceRoster {
+            sensor_count,
+            train_count,
+            ..DeviceRoster::default()
+        })
+    }
 
     /// Lists as much as the window allows into a queue that serves `capacity` inputs per tick, and
     /// returns the inputs per tick and the highest latency of the last second.
-    fn run_overloaded(capacity: usize) -> (usize, Micros) {
+    fn run_overloaded(sensor_count: u32, capacity: usize) -> (usize, Micros) {
         const INTERVAL: Micros = 10 * MILLISECOND;
-        let (mut window, mut queue) = (ListingWindow::default(), VecDeque::new());
+        let (mut window, mut queue) = (create_window(sensor_count, 0), VecDeque::new());
         let (mut credit, mut served_count, mut max_latency) = (0, 0, 0);
         for tick in 1..=3_000 {
             let room = window.compute_room(tick * INTERVAL).unwrap_or(usize::MAX);
             let input_count = window.compute_burst_count(INTERVAL).min(room);
             window.record_listed(tick * INTERVAL, tick, INTERVAL, input_count);
+            window.measure_queues(tick * INTERVAL, tick, 0);
             queue.push_back((tick, input_count));
             credit += capacity;
             while let Some((served_tick, count)) = queue.pop_front_if(|set| set.1 <= credit) {
@@ -222,53 +244,72 @@ mod tests {
         (served_count / (SECOND / INTERVAL) as usize, max_latency)
     }
 
+    /// Runs twice the national load with ticks of `latency`, and returns whether every set had room.
+    /// Ticks are decided in groups of `release_count`, and each takes a third of an interval to execute.
+    fn has_room_for_load(latency: Micros, release_count: u64, link_delay: Micros) -> bool {
+        const INTERVAL: Micros = 30 * MILLISECOND;
+        const WEIGHT: usize = 110 * 30;
+        let (mut window, mut executed_tick) = (create_window(120_000, 8_000), 0);
+        (INTERVAL..10 * SECOND)
+            .step_by(INTERVAL as usize / 3)
+            .all(|now| {
+                window.complete_through(now, executed_tick);
+                let decided_tick =
+                    now.saturating_sub(latency) / INTERVAL / release_count * release_count;
+                window.measure_queues(now, decided_tick, link_delay);
+                executed_tick = decided_tick.min(executed_tick + 1);
+                let room = window.compute_room(now).unwrap_or(usize::MAX);
+                if now.is_multiple_of(INTERVAL) {
+                    window.record_listed(now, now / INTERVAL, INTERVAL, WEIGHT);
+                }
+                room.min(window.compute_burst_count(INTERVAL)) >= WEIGHT
+            })
+    }
+
     #[test]
-    fn slow_disk_leaves_room_for_the_national_load() {
-        // 1x has a weight of 55 per millisecond.
-        const INTERVAL: Micros = 32 * MILLISECOND;
-        const LATENCY_TICKS: u64 = 28;
-        for (sync_duration, expected) in [(MILLISECOND, false), (400 * MILLISECOND, true)] {
-            let mut window = ListingWindow {
-                sync_duration,
-                ..ListingWindow::default()
-            };
-            for tick in 1..=200 {
-                window.record_listed(tick * INTERVAL, tick, INTERVAL, 55 * 32);
-                window.complete_through(tick * INTERVAL, tick.saturating_sub(LATENCY_TICKS));
-            }
-            let room = window.compute_room(200 * INTERVAL).unwrap();
-            assert_eq!(room >= 55 * 32, expected, "sync_duration={sync_duration}");
+    fn long_ticks_leave_room_for_the_load_unless_the_links_queue() {
+        assert!(has_room_for_load(1_300 * MILLISECOND, 1, 0));
+        assert!(!has_room_for_load(500 * MILLISECOND, 1, MAX_QUEUE_DELAY));
+    }
+
+    #[test]
+    fn queue_in_the_links_reduces_the_floor_until_it_is_forgotten() {
+        let mut window = create_window(640_000, 0);
+        for (now, link_delay, expected) in [
+            (0, SECOND, MIN_WINDOW),
+            (SECOND, 0, 160_000),
+            (2 * SECOND, 0, 320_000),
+        ] {
+            window.measure_queues(now, 0, link_delay);
+            assert_eq!(window.compute_floor(), expected);
         }
     }
 
     #[test]
+    fn ticks_that_are_decided_at_once_are_no_queue() {
+        assert!(has_room_for_load(200 * MILLISECOND, 25, 0));
+    }
+
+    #[test]
     fn new_window_lists_an_input_of_every_device_within_the_target_latency() {
-        let window = ListingWindow::new(640_000);
+        let window = create_window(600_000, 40_000);
         assert_eq!(window.compute_burst_count(TARGET_LATENCY), 640_000);
     }
 
     #[test]
-    fn sets_that_wait_only_for_other_ballots_take_no_room() {
-        let mut window = ListingWindow::default();
-        window.record_listed(0, 1, 10 * MILLISECOND, MIN_WINDOW);
-        assert_eq!(window.compute_room(TARGET_LATENCY), Some(0));
-        window.record_blocked_ticks(50 * MILLISECOND, 1..2);
-        window.record_blocked_ticks(TARGET_LATENCY, 2..2);
-        assert_eq!(window.compute_room(TARGET_LATENCY), None);
-    }
-
-    #[test]
     fn overload_reaches_any_capacity_at_the_target_latency() {
-        for capacity in [1_000, 5_000, 40_000] {
-            let (throughput, latency) = run_overloaded(capacity);
-            assert!(
-                throughput.abs_diff(capacity) < capacity / 20,
-                "throughput={throughput}"
-            );
-            assert!(
-                latency < TARGET_LATENCY * 11 / 10,
-                "capacity={capacity} latency={latency}"
-            );
+        for sensor_count in [0, 2_000_000] {
+            for capacity in [1_000, 5_000, 40_000] {
+                let (throughput, latency) = run_overloaded(sensor_count, capacity);
+                assert!(
+                    throughput.abs_diff(capacity) < capacity / 20,
+                    "sensor_count={sensor_count} throughput={throughput}"
+                );
+                assert!(
+                    latency < TARGET_LATENCY * 11 / 10,
+                    "sensor_count={sensor_count} capacity={capacity} latency={latency}"
+                );
+            }
         }
     }
 }

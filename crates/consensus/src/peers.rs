@@ -171,6 +171,18 @@ impl Peer {
         (held_duration < SILENCE_TIMEOUT).then_some((held_duration + self.get_hop(), heartbeat))
     }
 
+    /// Returns the lowest of the last few round trips, unless the peer is silent.
+    pub(crate) fn find_recent_round_trip(&self, now: Micros) -> Option<Micros> {
+        self.get_heartbeat(now)?;
+        (self
+            .round_trips
+            .iter()
+            .rev()
+            .take(RECENT_SAMPLE_COUNT)
+            .min())
+        .copied()
+    }
+
     pub(crate) fn get_hop(&self) -> Micros {
         self.round_trip / 2
     }

@@ -3,11 +3,12 @@
 //! A padded set costs every replica disk and processor time, so it is echoed as absent. All replicas
 //! measure the same applied ticks, and an owner lists only half of what the others accept.
 //!
-//! Sets would take several latencies to grow to the backlog of an outage, so its owners list more at
-//! once. The sets of the echoed tick count too, so 3 such owners make the others accept that.
+//! Sets would take several latencies to grow to the backlog of a long tick or an outage, so its owners list
+//! more at once. The sets of the echoed tick count too, so 3 such owners make the others accept that.
 
 use crate::message::InputSet;
 use crate::ranking::find_third_highest;
+use crate::{Micros, SECOND};
 use vumara_protocol::MAX_COMMAND_BYTES;
 
 /// Sets may double with each latency of a tick.
@@ -17,7 +18,9 @@ const PADDING_FACTOR: u64 = 2 * GROWTH_FACTOR;
 const SLACK_INPUT_COUNT: u64 = 1_024;
 const BYTES_PER_INPUT: u64 = 12;
 const SLACK_BYTES: u64 = MAX_COMMAND_BYTES as u64 + BYTES_PER_INPUT * SLACK_INPUT_COUNT;
-/// After an outage, a set may list one input per this many devices.
+/// After a tick of 1 s or more, a set may list this fraction of the listing window.
+const WINDOW_DIVISOR: u64 = 8;
+/// After a restart, a set may list one input per this many devices.
 const BACKLOG_DIVISOR: u32 = 32;
 /// A peak decays over about this many ticks, which is far more than are in flight.
 const DECAY_TICK_COUNT: u64 = 128;
@@ -27,7 +30,7 @@ const DECAY_TICK_COUNT: u64 = 128;
 pub(crate) struct SetSizes {
     input_count: u64,
     byte_count: u64,
-    /// The inputs that this replica may list after an outage. It decays like the peaks.
+    /// The inputs that this replica may list after a long tick or a restart. It decays like the peaks.
     backlog_count: u64,
 }
 
@@ -42,7 +45,13 @@ pub(crate) fn compute_max_accepted_bytes(peak_byte_count: u64) -> u64 {
 
 impl SetSizes {
     pub(crate) fn record_outage(&mut self, device_count: u32) {
-        self.backlog_count = (device_count / BACKLOG_DIVISOR).into();
+        self.backlog_count = (self.backlog_count).max((device_count / BACKLOG_DIVISOR).into());
+    }
+
+    /// Records that a tick has run for `waiting_time`. Later ones then start less often, and have more inputs.
+    pub(crate) fn record_waiting_time(&mut self, waiting_time: Micros, window_size: usize) {
+        let input_count = window_size as u64 * waiting_time.min(SECOND) / (WINDOW_DIVISOR * SECOND);
+        self.backlog_count = self.backlog_count.max(input_count);
     }
 
     /// Records that this replica's `set` is excluded. It may be the only one with a backlog.
@@ -101,6 +110,19 @@ mod tests {
         assert_eq!(sizes.get_max_input_count(), 20_000);
         sizes.record_exclusion(&create(20_000));
         assert_eq!(sizes.get_max_input_count(), 1_024);
+    }
+
+    #[test]
+    fn sets_grow_with_the_wait_of_a_tick_up_to_1_s() {
+        for (waiting_time, expected) in [
+            (SECOND / 50, 1_024),
+            (SECOND / 2, 10_000),
+            (9 * SECOND, 20_000),
+        ] {
+            let mut sizes = SetSizes::default();
+            sizes.record_waiting_time(waiting_time, 160_000);
+            assert_eq!(sizes.get_max_input_count(), expected);
+        }
     }
 
     #[test]

@@ -56,6 +56,8 @@ pub struct Config {
     pub spare_block_count: u32,
     /// Makes them resend after this long and ignore receipts, like the gateways of earlier releases.
     pub load_resend_timeout_us: Option<Micros>,
+    /// The share of those sensors whose reports count as changed, and so have priority like requests.
+    pub load_priority_percent: u64,
     /// Gives the blocks at positions 2, 3 and 6 switches.
     pub switches: Option<SwitchConfig>,
 }
@@ -89,6 +91,7 @@ impl Default for Config {
             snapshot_us: 5 * MILLISECOND,
             spare_block_count: 0,
             load_resend_timeout_us: None,
+            load_priority_percent: 0,
             switches: None,
         }
     }
@@ -140,6 +143,7 @@ impl Config {
                 0
             },
             load_resend_timeout_us: None,
+            load_priority_percent: 0,
             switches: None,
             faulty: (ReplicaId::all().sample(random, faulty_count).into_iter()).collect(),
         }

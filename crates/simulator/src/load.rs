@@ -14,7 +14,7 @@ use std::rc::Rc;
 use vumara_consensus::FlowStatus;
 use vumara_protocol::{
     DeviceId, InputHeader, InputKind, InputList, InputRef, MATCH_QUORUM, MAX_FAULTY_COUNT,
-    REPLICA_COUNT, ReplicaId, ReplicaMask,
+    REPLICA_COUNT, REPORT_CHANGED_FLAG, ReplicaId, ReplicaMask,
 };
 
 /// Resends by a timeout add at most a fifth to a high load. This many per interval always pass.
@@ -146,7 +146,9 @@ impl World {
                 let is_open =
                     sensor.waiting_since != NEVER && sensor.sequence == input.header.sequence;
                 if is_open && inputs.len() < max_resend_count {
-                    match sensor.try_spend_credit(report_share) {
+                    match !input.header.is_unchanged_report()
+                        || sensor.try_spend_credit(report_share)
+                    {
                         true => inputs.push(input),
                         false => skipped.push(input),
                     }
@@ -158,9 +160,11 @@ impl World {
             let sensor = &mut load.sensors[load.sensor_index];
             (sensor.sequence, sensor.sent_at) = (sensor.sequence + 1, self.now);
             sensor.waiting_since = sensor.waiting_since.min(self.now);
+            let has_priority = (load.sensor_index as u64) % 100 < self.config.load_priority_percent;
             let header = InputHeader {
                 device: DeviceId(LINE_BLOCK_COUNT + load.sensor_index as u32),
                 kind: InputKind::Report,
+                value: u8::from(has_priority) * REPORT_CHANGED_FLAG,
                 // Unequal sessions make a listing take about 4 bytes, as a real one does.
                 session: 1 + (load.sensor_index as u32).wrapping_mul(0x9e37_79b9) % 1_000,
                 sequence: sensor.sequence,
@@ -170,7 +174,7 @@ impl World {
                 header,
                 payload: &[],
             };
-            match sensor.try_spend_credit(report_share) {
+            match has_priority || sensor.try_spend_credit(report_share) {
                 true => inputs.push(input),
                 false => skipped.push(input),
             }

@@ -4,8 +4,7 @@ use super::Node;
 use crate::Micros;
 use crate::tick::Tick;
 use crate::timing::{MAX_LISTING_LAG, MIN_OUTAGE_DURATION, SILENCE_TIMEOUT};
-use std::ops::Range;
-use vumara_protocol::{AGREEMENT_QUORUM, PackedInputs, ReplicaMask};
+use vumara_protocol::{AGREEMENT_QUORUM, PackedInputs, ReplicaId};
 
 impl Node {
     /// Returns the inputs of this replica's set for `tick`.
@@ -16,15 +15,24 @@ impl Node {
     /// Records that the next tick to apply has been running for `waiting_time`.
     pub(super) fn record_waiting_time(&mut self, waiting_time: Micros) {
         self.lister.saturation.record_waiting_time(waiting_time);
-        if waiting_time >= MIN_OUTAGE_DURATION {
-            (self.lister.set_sizes).record_outage(self.identity.cluster.roster.device_count());
-        }
+        let window_size = self.lister.window.compute_open_size();
+        (self.lister.set_sizes).record_waiting_time(waiting_time, window_size);
+    }
+
+    /// Returns whether a set of this replica has long lacked its echoes. Liars can hold up a tick with
+    /// the ballots on their own sets, but 4 linked correct peers notarize this one within two hops.
+    fn has_stalled_set(&self, now: Micros) -> bool {
+        let is_old = |time: Micros| now >= time + MIN_OUTAGE_DURATION;
+        (self.ledger.get_applied_tick() + 1..=self.cursors.listed_tick)
+            .filter_map(|number| self.ticks.get_tick(number))
+            .take_while(|tick| tick.started_at.is_some_and(is_old))
+            .any(Tick::lacks_own_notarization)
     }
 
     /// The sets that were sent during an outage may be excluded, which shows only a latency after its end.
     /// So their inputs with priority are also listed in the next one.
     pub(super) fn requeue_stalled_sets(&mut self, now: Micros) {
-        if self.get_waiting_time(now) < MIN_OUTAGE_DURATION || self.lister.is_overloaded() {
+        if !self.has_stalled_set(now) || self.lister.is_overloaded() {
             return;
         }
         let first_tick = (self.cursors.requeued_tick).max(self.ledger.get_applied_tick()) + 1;
@@ -49,7 +57,6 @@ impl Node {
     }
 
     pub(super) fn update_listing_window(&mut self, now: Micros) {
-        self.lister.window.sync_duration = self.syncs.duration;
         let applied_tick = self.ledger.get_applied_tick();
         // An input is complete once this replica can answer it, with its own result or its peers'.
         // Behind 4 of them it is an exception. With fewer, most replicas could fall behind without bound.
@@ -64,21 +71,14 @@ impl Node {
             true => self.get_executed_tick().max(relayed_tick),
             false => applied_tick,
         };
-        self.lister.window.complete_through(now, completed_tick);
-        let blocked_ticks = self.find_blocked_ticks();
-        (self.lister.window).record_blocked_ticks(now, blocked_ticks);
-    }
-
-    /// Returns the ticks from the first undecided one on that have decided this replica's set.
-    fn find_blocked_ticks(&self) -> Range<u64> {
-        let find_first_undecided = |start: u64, owners: ReplicaMask| {
-            let is_decided = |number: &u64| {
-                (self.ticks.get_tick(*number))
-                    .is_some_and(|tick| owners.iter().all(|owner| tick.has_decision(owner)))
-            };
-            start + (start..).take_while(is_decided).count() as u64
-        };
-        let start = find_first_undecided(self.ledger.get_applied_tick() + 1, ReplicaMask::ALL);
-        start..find_first_undecided(start, ReplicaMask::of(self.identity.replica))
+        let decided_tick = (applied_tick + 1..)
+            .take_while(|number| self.ticks.is_decided(*number))
+            .last()
+            .unwrap_or(applied_tick);
+        let round_trips = ReplicaId::all().map(|id| self.peers[id].find_recent_round_trip(now));
+        let (window, link_queues) = (&mut self.lister.window, &mut self.lister.link_queues);
+        window.complete_through(now, completed_tick);
+        let link_delay = link_queues.measure_delay(now, round_trips, window.exceeds_floor());
+        window.measure_queues(now, decided_tick, link_delay);
     }
 }
