@@ -518,7 +518,7 @@ fn the_version_changes_with_the_peer_protocol_and_the_stored_formats() {
     );
     assert_eq!(
         (text.split(['+', '\n']).next().unwrap(), formats),
-        ("vumara 0.6.0", (6, 6, 6))
+        ("vumara 0.6.0", (7, 6, 6))
     );
 }
 

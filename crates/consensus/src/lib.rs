@@ -3,6 +3,7 @@
 //! [`Node`] is one replica's ordering logic. A driver gives it messages, inputs and the time, and
 //! performs the [`Action`]s that it returns. `docs/design.md` explains the protocol.
 
+mod adoption;
 pub mod agreement;
 mod clocks;
 mod confirmation;
@@ -12,8 +13,8 @@ mod evidence;
 mod finality;
 mod first_batch_budget;
 mod flow;
+mod inclusion_window;
 mod interface;
-mod late_bound;
 mod ledger;
 mod link_queues;
 mod lister;
@@ -35,6 +36,7 @@ mod repair_window;
 mod replay;
 mod revocations;
 mod saturation;
+pub mod schedule;
 mod set_sizes;
 mod settings;
 mod stage_trace;

@@ -17,7 +17,7 @@ use vumara_protocol::{
 };
 
 /// The version of this encoding. Links refuse a peer that uses another.
-pub const PEER_PROTOCOL_VERSION: u16 = 6;
+pub const PEER_PROTOCOL_VERSION: u16 = 7;
 
 /// In [`Heartbeat::vote_ids`], states that the epoch began under version 1, and that no applied tick
 /// has a batch. Unlike a field, it adds nothing to later heartbeats.
@@ -77,6 +77,7 @@ pub enum Message {
     /// The response to a `Request`.
     Response(Response),
     /// The sender's [intents](crate::coordination) in a ballot. An owner can be in both masks.
+    /// In ballot 1, a yes relays a notarization that the sender has accepted.
     Proposal {
         /// The tick.
         tick: u64,
@@ -359,23 +360,14 @@ pub struct Heartbeat {
     pub tick_interval_us: u32,
     /// The tick interval at which the sender expects to keep up, or 0 for any.
     pub needed_interval_ms: u8,
-    /// How late the sender's timers have recently fired.
-    pub wake_delay_us: u16,
     /// The hop bound that the sender's links call for.
     pub hop_bound_us: u32,
-    /// The hop bound that late sets call for, or 0.
-    pub late_bound_us: u32,
-    /// The bound by which the sender waits: the higher of those two, or the third highest that it knows of.
+    /// The bound by which the sender waits: that one, or the third highest that it knows of.
     pub applied_bound_us: u32,
-    /// The voters whose echoes of recent ticks the sender has received.
-    pub active_peers: ReplicaMask,
     /// The sender's last applied tick.
     pub applied_tick: u64,
     /// The last tick that the sender has applied and executed.
     pub executed_tick: u64,
-    /// How long ago an unchanged report must have arrived for the sender to have room, or 0 for any.
-    #[borsh(serialize_with = "write_age", deserialize_with = "read_age")]
-    pub admission_age_us: Micros,
     /// How long ago the sender last had a backlog that should be dropped.
     pub stale_age_us: Option<Micros>,
     /// The lowest height whose batch the sender serves.
@@ -403,15 +395,6 @@ pub struct Heartbeat {
     pub challenge: u64,
     /// The recipient's last `challenge`, which dates `results`, `vote_ids`, `signed_tick_lead` and `decisions`.
     pub returned_challenge: u64,
-}
-
-/// Writes 4 bytes, which hold ages of up to 71 minutes.
-fn write_age<W: io::Write>(age_us: &Micros, writer: &mut W) -> io::Result<()> {
-    u32::try_from(*age_us).unwrap_or(u32::MAX).serialize(writer)
-}
-
-fn read_age<R: io::Read>(reader: &mut R) -> io::Result<Micros> {
-    u32::deserialize_reader(reader).map(Micros::from)
 }
 
 /// How a replica whose execution lags obtains results from its peers.

@@ -2,7 +2,7 @@
 //!
 //! # Limits per peer
 //!
-//! - **Ticks:** Up to 64 past the last decided one, with one set, 2 unverified echoes and 24 such votes each.
+//! - **Ticks:** Up to 64 past the last decided one, with one set, 3 unverified echoes and 24 such votes each.
 //!   A signature is verified only when it can complete a quorum.
 //! - **Sets:** 16 bytes per device per second, and at least 8 MiB/s. Each held set is passed on
 //!   once outside the budgets.
@@ -15,12 +15,11 @@
 
 use crate::clocks::WallClock;
 use crate::evidence::RecentStatements;
-use crate::late_bound::Links;
 use crate::message::Heartbeat;
 use crate::ranking::ReplicaList;
 use crate::timing::{
-    ECHO_DELAY_FACTOR, HEARTBEAT_INTERVAL, IGNORE_DURATION, MAX_ECHO_DELAY, MAX_HOP_BOUND,
-    MAX_OPEN_TICKS, ROUND_TRIP_SAMPLE_COUNT, SILENCE_TIMEOUT, VOTE_LIFETIME, WINDOW_TICKS,
+    HEARTBEAT_INTERVAL, IGNORE_DURATION, MAX_HEARTBEAT_INTERVAL, MAX_HOP_BOUND,
+    ROUND_TRIP_SAMPLE_COUNT, SILENCE_TIMEOUT, WINDOW_TICKS,
 };
 use crate::token_bucket::TokenBucket;
 use crate::{MILLISECOND, Micros, SECOND, Settings};
@@ -85,16 +84,10 @@ pub(crate) struct Peer {
     /// The third highest of `round_trips`, so that a stall counts only if it recurs.
     high_round_trip: Micros,
     ignored_until: Micros,
-    /// Until then no tick waits for its late echo.
-    pub(crate) awaited_from: Micros,
     pub(crate) violation_count: u64,
     pub(crate) excluded_set_count: u64,
     /// They let the peer find out after a restart that its disk is old.
     pub(crate) recent_statements: RecentStatements,
-    /// The tick of its last echo.
-    echoed_tick: u64,
-    /// When its last echo of this replica's set arrived.
-    pub(crate) own_set_echoed_at: Option<Micros>,
     /// The tick of its last abstention.
     pub(crate) abstained_tick: u64,
     /// Its abstentions start no later tick early.
@@ -127,10 +120,8 @@ impl Peer {
     /// Records a statement of this peer that was not held before.
     pub(crate) fn record_statement(&mut self, statement: &Arc<TickStatement>) {
         self.recent_statements.record_statement(statement);
-        match statement.claim {
-            Claim::Abstain => self.abstained_tick = self.abstained_tick.max(statement.tick),
-            Claim::Echo(_) => self.echoed_tick = self.echoed_tick.max(statement.tick),
-            Claim::Votes { .. } => {}
+        if statement.claim == Claim::Abstain {
+            self.abstained_tick = self.abstained_tick.max(statement.tick);
         }
     }
 
@@ -240,12 +231,9 @@ impl Peers {
             round_trip: 0,
             high_round_trip: 0,
             ignored_until: 0,
-            awaited_from: 0,
             violation_count: 0,
             excluded_set_count: 0,
             recent_statements: RecentStatements::default(),
-            echoed_tick: 0,
-            own_set_echoed_at: None,
             abstained_tick: 0,
             max_skipped_tick: 0,
             skip_budget: TokenBucket::new(
@@ -300,38 +288,15 @@ impl Peers {
         self.iter_ids().filter(is_voting).collect()
     }
 
-    /// Returns [`Heartbeat::active_peers`]. A voter whose disk has stalled sends no echoes.
-    pub(crate) fn find_active_voters(&self, now: Micros, applied_tick: u64) -> ReplicaMask {
-        let is_active = |id: &ReplicaId| self[*id].echoed_tick + MAX_OPEN_TICKS >= applied_tick;
-        self.find_voters(now).iter().filter(is_active).collect()
-    }
-
-    /// Returns the links that the heartbeats and this replica's `active_peers` state.
-    pub(crate) fn find_links(&self, now: Micros, active_peers: ReplicaMask) -> Links {
-        let get_peers = |peer: &Peer| peer.get_heartbeat(now).map(|(_, it)| it.active_peers);
-        let mut masks = self
-            .peers
-            .each_ref()
-            .map(|it| get_peers(it).unwrap_or_default());
-        masks[self.own.index()] = active_peers;
-        Links::new(masks, self.find_voters(now))
-    }
-
-    /// Returns by replica how late its echoes may be for lack of processor time, or 0 unless it votes.
-    pub(crate) fn list_echo_delays(&self, now: Micros) -> [Micros; REPLICA_COUNT] {
-        // After an outage, sets lack echoes for other reasons, and inputs have already waited.
-        let returned: ReplicaMask = (self.iter_ids())
-            .filter(|id| now < self[*id].heard_since + SECOND)
-            .collect();
-        std::array::from_fn(|index| {
-            let peer = &self.peers[index];
-            let is_awaited =
-                now >= peer.awaited_from && returned.iter().all(|id| id.index() == index);
-            let heartbeat = (peer.get_heartbeat(now))
-                .filter(|(_, it)| is_awaited && it.restart_nonce.is_none());
-            let wake_delay = heartbeat.map_or(0, |(_, it)| Micros::from(it.wake_delay_us));
-            (ECHO_DELAY_FACTOR * wake_delay).min(MAX_ECHO_DELAY)
-        })
+    /// Returns the peers that are starting, or silent for longer than a correct one whose hops take up to `max_hop`.
+    pub(crate) fn find_down_peers(&self, now: Micros, max_hop: Micros) -> ReplicaMask {
+        let timeout = SILENCE_TIMEOUT.max(MAX_HEARTBEAT_INTERVAL + max_hop);
+        let is_down = |id: &ReplicaId| {
+            (self[*id].heartbeat.as_ref()).is_none_or(|(arrived_at, heartbeat)| {
+                now >= arrived_at + timeout || heartbeat.restart_nonce.is_some()
+            })
+        };
+        self.iter_ids().filter(is_down).collect()
     }
 
     /// Returns the peers that are not silent, nearest first.
@@ -349,16 +314,6 @@ impl Peers {
             .iter()
             .filter(|peer| peer.get_heartbeat(now).is_some());
         live.map(|peer| peer.high_round_trip).max().unwrap_or(0)
-    }
-
-    /// Returns the high round trip to the fourth nearest peer that has recently echoed this replica's set.
-    /// Echoes count even after their tick is decided, since liars can delay those of a correct peer.
-    pub(crate) fn compute_echoer_round_trip(&self, now: Micros) -> Micros {
-        let is_recent = |time: Micros| now < time + VOTE_LIFETIME;
-        let echoers = self
-            .iter_ids()
-            .filter(|id| self[*id].own_set_echoed_at.is_some_and(is_recent));
-        self.compute_quorum_round_trip(&echoers.collect::<ReplicaList<_>>())
     }
 
     /// Returns the median round trip to the fourth nearest of the `live` peers, which are sorted by it.

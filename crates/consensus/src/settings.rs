@@ -46,7 +46,7 @@ impl Default for Settings {
             tick_interval_us: 8 * MILLISECOND,
             idle_tick_interval_us: MAX_TICK_INTERVAL,
             min_hop_bound_us: 5 * MILLISECOND,
-            max_hop_ms: 160,
+            max_hop_ms: 155,
             checkpoint_interval_ms: 8_000,
             serving_bytes_per_s: 32 << 20,
             report_sharing_device_count: 200_000,

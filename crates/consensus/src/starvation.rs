@@ -55,7 +55,7 @@ fn update_peak(peak: Micros, sample: Micros, duration: Micros) -> Micros {
 pub(crate) struct Starvation {
     min_hop_bound: Micros,
     /// The recent peak of the recurring delays from a timer until its poll.
-    pub(crate) wake_delay: Micros,
+    wake_delay: Micros,
     /// The same for any delay, within `RECURRENCE_TIME`.
     last_delay: Micros,
     polled_at: Micros,
@@ -72,7 +72,7 @@ pub(crate) struct Starvation {
     last_latency: Micros,
     updated_at: Micros,
     /// Whether a tick has been applied within 1 s since the start or the last outage.
-    pub(crate) has_applied_tick: bool,
+    has_applied_tick: bool,
     /// The fifth lowest need at the last heartbeat.
     quorum_need: Micros,
     /// The recent peak of the highest need.
@@ -168,7 +168,7 @@ impl Starvation {
 
     /// Returns `pace`, lengthened for a replica that is not needed. `hop_bound` is the measured one.
     pub(crate) fn extend_pace(&self, pace: Micros, hop_bound: Micros) -> Micros {
-        let spare_time = (3 * hop_bound).saturating_sub(self.peak_latency);
+        let spare_time = 3 * (4 * hop_bound).saturating_sub(self.peak_latency);
         (GRANT_FACTOR * self.highest_need).clamp(pace, (GRANT_FACTOR * pace).min(pace + spare_time))
     }
 }

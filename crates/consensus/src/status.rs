@@ -79,6 +79,8 @@ pub struct NodeStatus {
     pub hop_bound_us: u64,
     /// The longest hop Δ, from [`crate::Settings::max_hop_ms`].
     pub max_hop_us: u64,
+    /// How long a tick waits for correct sets, if that is over 3Δ. It grows only while hops exceed Δ.
+    pub extended_timeout_us: u64,
     /// The ticks since the start that needed a third ballot, because messages were not timely.
     pub split_tick_count: u64,
     /// The inputs that wait to be listed.

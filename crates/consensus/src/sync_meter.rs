@@ -12,6 +12,9 @@ pub(crate) struct SyncMeter {
     start: Option<(Micros, u64)>,
     /// The longest recent sync.
     pub(crate) duration: Micros,
+    /// The durations of the last 3 syncs, the newest first, and that of the one in progress.
+    last_durations: [Micros; 3],
+    current_duration: Micros,
     /// The most ticks that were opened during a recent sync, or that its duration covers.
     pub(crate) opened_tick_count: u64,
 }
@@ -20,15 +23,25 @@ impl SyncMeter {
     /// Records that an effect waits for the disk, with the last `open_tick` at that time.
     pub(crate) fn record_wait(&mut self, now: Micros, open_tick: u64) {
         let (started_at, start_tick) = *self.start.get_or_insert((now, open_tick));
-        self.duration = self.duration.max(now.saturating_sub(started_at));
+        self.current_duration = now.saturating_sub(started_at);
+        self.duration = self.duration.max(self.current_duration);
         // If the ticks wait for this replica's votes, they open only once the sync has ended.
         let due_count = now.saturating_sub(started_at) / MAX_TICK_INTERVAL;
         self.opened_tick_count =
             (self.opened_tick_count).max(due_count.max(open_tick - start_tick));
     }
 
+    /// Returns the median of the last 3 syncs, which a single pause does not raise.
+    pub(crate) fn compute_median_duration(&self) -> Micros {
+        let mut durations = self.last_durations;
+        durations.sort_unstable();
+        durations[1]
+    }
+
     pub(crate) fn record_completion(&mut self) {
         if self.start.take().is_some() {
+            self.last_durations.rotate_right(1);
+            self.last_durations[0] = self.current_duration;
             self.duration -= self.duration.div_ceil(SYNC_WEIGHT);
             self.opened_tick_count -= self.opened_tick_count.div_ceil(SYNC_WEIGHT);
         }

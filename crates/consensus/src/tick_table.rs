@@ -1,5 +1,6 @@
 //! The ticks that a replica holds, and the timer of each.
 
+use crate::inclusion_window::InclusionHistory;
 use crate::tick::Tick;
 use crate::{LogRecord, Micros};
 use hashbrown::HashMap;
@@ -32,6 +33,10 @@ impl TickTable {
 
     pub(crate) fn get_tick(&self, number: u64) -> Option<&Tick> {
         self.ticks.get(&number).map(|tick| &**tick)
+    }
+
+    pub(crate) fn get_tick_mut(&mut self, number: u64) -> Option<&mut Tick> {
+        self.ticks.get_mut(&number).map(|tick| &mut **tick)
     }
 
     /// Returns whether the decisions and the included sets of the tick are here.
@@ -78,6 +83,22 @@ impl TickTable {
             }
             *due_at != Micros::MAX
         });
+    }
+
+    /// Tells the consecutive ticks from `first_number` on whether 5 owners are stable. `history` ends before them.
+    pub(crate) fn update_stable_quorums(
+        &mut self,
+        first_number: u64,
+        mut history: InclusionHistory,
+    ) {
+        for number in first_number.. {
+            let Some(tick) = self.ticks.get_mut(&number) else {
+                return;
+            };
+            if tick.update_stable_quorum(&mut history) {
+                self.timers.insert(number, 0);
+            }
+        }
     }
 
     pub(crate) fn get_deadline(&self) -> Micros {

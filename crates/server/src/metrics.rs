@@ -261,7 +261,7 @@ fn register_status_metrics(registry: &mut Registry, status: &ReplicaStatus) {
         ),
         (
             "hop_bound_seconds",
-            "The assumed bound on one message delay",
+            "The measured bound on one message delay",
             node.hop_bound_us as f64 / 1e6,
         ),
         (

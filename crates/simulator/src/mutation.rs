@@ -110,7 +110,6 @@ fn mutate_heartbeat(mut heartbeat: Heartbeat, random: &mut Random) -> Heartbeat 
         1 => heartbeat.tick_interval_us = mutate_number(0, random) as u32,
         2 => {
             heartbeat.hop_bound_us = mutate_number(0, random) as u32;
-            heartbeat.late_bound_us = heartbeat.hop_bound_us;
             heartbeat.applied_bound_us = heartbeat.hop_bound_us;
         }
         3 => heartbeat.applied_tick = mutate_number(heartbeat.applied_tick, random),
@@ -118,10 +117,7 @@ fn mutate_heartbeat(mut heartbeat: Heartbeat, random: &mut Random) -> Heartbeat 
         5 => heartbeat.returned_at = mutate_number(heartbeat.returned_at, random),
         6 => heartbeat.sent_at = mutate_number(heartbeat.sent_at, random),
         7 => (heartbeat.restart_nonce, heartbeat.awaits_answer) = (Some(random.random()), true),
-        8 => {
-            (heartbeat.admission_age_us, heartbeat.stale_age_us) =
-                (mutate_number(0, random), Some(0))
-        }
+        8 => heartbeat.stale_age_us = Some(mutate_number(0, random)),
         _ => (heartbeat.results.iter_mut()).for_each(|(_, result)| *result ^= 1),
     }
     heartbeat

@@ -11,6 +11,7 @@ use rand::{RngExt, SeedableRng};
 use strum::{Display, EnumIter, EnumString};
 use vumara_adversary::peer::{PeerFault, Strategy};
 use vumara_consensus::Settings;
+use vumara_consensus::schedule::Schedule;
 use vumara_protocol::{MAX_FAULTY_COUNT, ReplicaId, ReplicaMask};
 
 /// Two reports in every millisecond, so that every tick has an input that has just missed the last.
@@ -96,9 +97,10 @@ pub struct Outcome {
     pub attack: Attack,
     /// The longest wait of any input.
     pub wait_us: Micros,
-    /// The device round trip + I + σ + 3Δ + 2d + 4s + execution. I and Δ are the highest values of
-    /// any correct replica, σ is the skew of their tick clocks but at most Δ - d, and d includes the
-    /// processor time of a step.
+    /// The bound of the fast phase: the device round trip + I + σ + 3δ + 2d + 6s + execution. I and δ
+    /// are the highest values of any correct replica, σ is the skew of their tick clocks but at most δ - d,
+    /// and d includes the processor time of a step. If the fast phase cannot end in time, it is that of
+    /// a refused set, with 3Δ + 2d + 4s.
     pub bound_us: Micros,
     /// The checks that failed.
     pub violations: Vec<Violation>,
@@ -144,15 +146,18 @@ impl Attack {
         let skew_us =
             (simulation.world.signing.max_skew_us).min(hop_bound_us.saturating_sub(hop_us));
         let fixed_us = 2 * (config.device_delay_us + STEP_US) + config.execution_us * 3 / 2;
+        let schedule = Schedule {
+            start: 0,
+            max_hop: config.settings.max_hop_ms * MILLISECOND,
+        };
+        let tick_us = match 15 * hop_bound_us / 4 + 2 * sync_us <= schedule.get_fast_phase_end() {
+            true => 3 * hop_bound_us + 2 * hop_us + 6 * sync_us,
+            false => 3 * schedule.max_hop + 2 * hop_us + 4 * sync_us,
+        };
         Outcome {
             attack: self,
             wait_us: simulation.take_waits().get_longest(),
-            bound_us: fixed_us
-                + interval_us
-                + skew_us
-                + 3 * hop_bound_us
-                + 2 * hop_us
-                + 4 * sync_us,
+            bound_us: fixed_us + interval_us + skew_us + tick_us,
             violations: simulation.report().violations.clone(),
         }
     }

@@ -316,7 +316,8 @@ impl Simulation {
 
     pub(crate) fn count_faulty_ticks(&mut self) {
         let tick = self.get_final_batch().tick.saturating_sub(FIRST_TICK);
-        let tick_count = tick - std::mem::replace(&mut self.counted_tick, tick);
+        // A restore of all disks lowers it.
+        let tick_count = tick.saturating_sub(std::mem::replace(&mut self.counted_tick, tick));
         if !self.world.faults.0.is_empty() {
             self.world.report.faulty_tick_count += tick_count;
         }

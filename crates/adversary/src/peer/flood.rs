@@ -150,7 +150,6 @@ fn create_future_message(context: &mut Context<'_>, signature: Signature) -> Mes
         },
         4..16 => create_set(context, tick, 0),
         16..32 => Message::Heartbeat(Heartbeat {
-            admission_age_us: u64::MAX,
             stale_age_us: Some(0),
             sent_at: u64::MAX,
             returned_at: 1,

@@ -187,10 +187,10 @@ impl Obstructor {
         let variant = self.get_variant(now);
         if variant == Obstruction::Distance {
             heartbeat.returned_at = heartbeat.returned_at.saturating_sub(500 * MILLISECOND);
-            (heartbeat.hop_bound_us, heartbeat.late_bound_us) = (u32::MAX, u32::MAX);
+            heartbeat.hop_bound_us = u32::MAX;
             heartbeat.applied_bound_us = u32::MAX;
         } else {
-            (heartbeat.hop_bound_us, heartbeat.late_bound_us) = (0, 0);
+            heartbeat.hop_bound_us = 0;
             (heartbeat.applied_bound_us, heartbeat.tick_interval_us) = (0, 0);
         }
         let phase = (variant == Obstruction::Returns).then_some(now % RETURN_INTERVAL);

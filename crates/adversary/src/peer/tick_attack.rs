@@ -277,11 +277,9 @@ impl TickAttack {
         }
         if let Some(interval_us) = lies.tick_interval_us {
             heartbeat.needed_interval_ms = (interval_us / 1_000).try_into().unwrap_or(u8::MAX);
-            heartbeat.wake_delay_us = interval_us.try_into().unwrap_or(u16::MAX);
         }
         heartbeat.tick_interval_us = lies.tick_interval_us.unwrap_or(heartbeat.tick_interval_us);
         heartbeat.hop_bound_us = lies.hop_bound_us.unwrap_or(heartbeat.hop_bound_us);
-        heartbeat.late_bound_us = lies.hop_bound_us.unwrap_or(heartbeat.late_bound_us);
         heartbeat.applied_bound_us = lies.hop_bound_us.unwrap_or(heartbeat.applied_bound_us);
     }
 }

@@ -4,7 +4,6 @@ use super::Node;
 use super::ticking::MAX_UNCERTIFIED_TICKS;
 use crate::confirmation::{MAX_DECISION_COUNT, TickReport};
 use crate::finality::is_interim_tick;
-use crate::late_bound::TickOutcome;
 use crate::ledger::is_period_end;
 use crate::live_votes::compute_vote_id;
 use crate::outbox::Deferred;
@@ -102,7 +101,7 @@ impl Node {
     }
 
     fn apply_next_tick(&mut self, now: Micros) -> bool {
-        let (own, number) = (self.identity.replica, self.ledger.get_applied_tick() + 1);
+        let number = self.ledger.get_applied_tick() + 1;
         let Some(counted) = self.count_next_tick(now) else {
             return false;
         };
@@ -116,6 +115,7 @@ impl Node {
         }
         if let Some(started_at) = tick.started_at {
             self.clock.record_latency(now.saturating_sub(started_at));
+            (self.clock.starvation).record_latency(tick.compute_working_time(now));
         }
         self.cursors.split_tick_count += u64::from(tick.get_highest_ballot() > 2);
         self.cursors.applied_at = now;
@@ -128,17 +128,9 @@ impl Node {
         }
         (self.lister.pool).add_inputs(&counted.adopted_inputs, number);
         let own_set = tick.get_own_set().cloned();
-        if own_set.is_some() && sets.iter().all(|set| set.owner != own) {
-            self.clock.record_exclusion(number);
-        }
-        if own_set.is_some() {
-            let outcome = TickOutcome {
-                tick: number,
-                latency: tick.started_at.map_or(0, |time| now.saturating_sub(time)),
-                included_owners: sets.iter().map(|set| set.owner).collect(),
-                disputed_owners: tick.get_disputed_owners(),
-            };
-            self.clock.record_outcome(now, outcome);
+        (self.inclusions).record_tick(now, number, sets.iter().map(|set| set.owner).collect());
+        if tick.is_untimely() {
+            self.inclusions.record_untimely_tick(number);
         }
         let tick = self.ticks.open_tick(number);
         tick.is_applied = true;
@@ -193,7 +185,7 @@ impl Node {
         let voted = (self.finality).find_voted_batch(now, applied_tick, &self.live_votes);
         let target = (self.participation.get_base()).max(certified.max(voted).unwrap_or_default());
         let is_overdue = is_incomplete
-            && self.get_waiting_time(now) >= compute_tick_timeout(self.clock.measured_bound);
+            && self.get_waiting_time(now) >= compute_tick_timeout(self.clock.hop_bound);
         let min_gap = if is_overdue { 0 } else { PERIOD_TICKS };
         if is_period_end(target.tick) && target.tick > applied_tick + min_gap {
             tracing::debug!(

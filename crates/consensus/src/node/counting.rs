@@ -105,7 +105,7 @@ impl Node {
             first_tick,
             self.participation.get_max_signed_tick(),
         );
-        // With fewer sets the hop bound rises, and their owners list their inputs again.
+        // With fewer sets, all excluded owners list their inputs again.
         if included.len() >= AGREEMENT_QUORUM && !is_period_end(number) && is_recent {
             let mut set_sizes = self.lister.set_sizes;
             set_sizes.record_sets(included.iter().map(|set| &**set));

@@ -10,6 +10,7 @@ mod old_disk_tests;
 #[cfg(test)]
 mod peer_influence_tests;
 mod receiving;
+mod relisting;
 mod repairing;
 mod reporting;
 #[cfg(test)]
@@ -27,11 +28,13 @@ mod vote_lifetime_tests;
 
 pub use upgrading::{UpgradeExport, UpgradeStart};
 
+use crate::adoption::Adoption;
 use crate::clocks::{HeightAges, WallClock};
 use crate::confirmation::Confirmations;
 use crate::elapsed_clock::ElapsedClock;
 use crate::finality::FinalityVotes;
 use crate::first_batch_budget::FirstBatchBudget;
+use crate::inclusion_window::InclusionWindow;
 use crate::ledger::{Ledger, is_period_end};
 use crate::lister::Lister;
 use crate::live_votes::{Challenges, LiveVotes, VoteId};
@@ -79,12 +82,20 @@ struct Cursors {
     skipped_tick: u64,
     /// The highest tick from which a needed replica abstains.
     abstained_tick: u64,
+    /// The same for a needed replica that has just returned.
+    degraded_tick: u64,
     /// The voters at the last poll, including this replica.
     voters: ReplicaMask,
     heartbeat_sent_at: Option<Micros>,
     /// The highest tick whose own set was requeued in an outage.
     requeued_tick: u64,
+    /// The last tick of the newest period whose last sets were requeued.
+    requeued_period_end: u64,
     repaired_at: Micros,
+    /// When a replica last became a voter.
+    returned_at: Micros,
+    /// The replicas that have done so since the unreserved ticks ran out.
+    returned_peers: ReplicaMask,
     /// The last two readings of the tick that a correct peer has applied, with their times.
     peers_ticks: [(Micros, u64); 2],
     /// By peer, when its next proof of a checkpoint may be verified.
@@ -115,6 +126,8 @@ pub struct Node {
     peers: Peers,
     clock: TickClock,
     pace: Pace,
+    inclusions: InclusionWindow,
+    adoption: Adoption,
     wall_clock: WallClock,
     height_ages: HeightAges,
     elapsed_clock: ElapsedClock,
@@ -201,6 +214,8 @@ impl Node {
             peers,
             clock: TickClock::new(settings, now),
             pace: Pace::new(settings, now),
+            adoption: Adoption::default(),
+            inclusions: InclusionWindow::default(),
             wall_clock: WallClock::new(now, start.wall_clock_ms),
             height_ages: HeightAges::new(now),
             elapsed_clock: ElapsedClock::new(own, start.restart_nonce),

@@ -19,8 +19,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use vumara_protocol::frame::MAX_LINK_BYTES;
 use vumara_protocol::{
-    AGREEMENT_QUORUM, Certificate, CheckpointVote, Claim, EquivocationProof, MAX_BALLOT,
-    REPLICA_COUNT, ReplicaId, ReplicaMask, Statement, TickStatement, Vote,
+    AGREEMENT_QUORUM, Certificate, CheckpointVote, EquivocationProof, MAX_BALLOT, REPLICA_COUNT,
+    ReplicaId, ReplicaMask, Statement, TickStatement, Vote,
 };
 
 /// What a request costs of a peer's budget, besides its response.
@@ -226,11 +226,6 @@ impl Node {
             let (peer, tick) = (&mut self.peers[sender], self.ticks.update_tick(tick));
             if statement.signer == sender && !tick.has_statement(&statement) {
                 peer.record_statement(&statement);
-                if matches!(statement.claim, Claim::Echo(echo) if echo[self.identity.replica.index()].get_digest().is_some())
-                {
-                    peer.own_set_echoed_at = Some(now);
-                }
-                (self.clock.late_bound).record_late_echo(tick.find_late_owners(now, &statement));
             }
             tick.add_statement(now, sender, peer.get_hop(), statement);
         }

@@ -26,7 +26,7 @@ impl Node {
     /// Returns when this replica next lists its inputs, and the time from then to the listing after it.
     pub fn get_listing_schedule(&self) -> (Micros, Micros) {
         let clock = &self.clock;
-        (clock.get_next_listing_time(), clock.get_tick_duration())
+        (clock.get_next_listing_time(), clock.interval)
     }
 
     /// Returns the values for receipts at `now`.
@@ -78,9 +78,10 @@ impl Node {
             snapshot_height: self.pipeline.snapshot_height,
             is_transferring: self.pipeline.transfer.is_some(),
             transfer_count: self.pipeline.transfer_count,
-            tick_interval_us: self.clock.get_tick_duration(),
+            tick_interval_us: self.clock.interval,
             hop_bound_us: self.clock.hop_bound,
             max_hop_us: self.clock.get_max_hop(),
+            extended_timeout_us: self.inclusions.compute_extended_timeout(),
             split_tick_count: self.cursors.split_tick_count,
             pending_input_count: self.lister.pool.count_waiting() as u64,
             is_overloaded: self.lister.has_overload_alarm(now),

@@ -94,9 +94,9 @@ fn distinct_echoes_of_a_liar_are_limited_before_and_after_a_step() {
     let echoes = (0..=u8::MAX).map(|index| forge_claim(liar, 6, FIRST_TICK, create_echo(index)));
     let echoes = echoes.take(MAX_STATEMENTS_PER_MESSAGE).collect();
     node.handle_message(NOW, liar.replica, Message::Statements(echoes));
-    assert_eq!(count_statements(&node)[1], 35);
+    assert_eq!(count_statements(&node)[1], 49);
     drop(node.poll(NOW));
-    assert_eq!(count_statements(&node)[1], 2);
+    assert_eq!(count_statements(&node)[1], 3);
 }
 
 /// A backlog can hold the heartbeats of 3 replicas that lied one after another.

@@ -55,7 +55,7 @@ impl Tick {
         stated: &mut BallotMasks,
     ) {
         for ballot in list_recent_ballots(last_ballot) {
-            let timeout_at = self.get_timeout(context, owner, ballot);
+            let timeout_at = self.get_coordinator_timeout(context, owner, ballot);
             let is_yes_safe = self.is_yes_safe(owner, ballot);
             let progress = &mut self.progress[owner.index()];
             if ballot > progress.durable_ballot + INTENT_LEAD {
@@ -97,7 +97,10 @@ impl Tick {
         let mut stated = BallotMasks::new();
         for owner in self.statements.summary.decided_owners.complement().iter() {
             let intents = &self.progress[owner.index()].intents;
-            for ballot in list_recent_ballots(self.find_open_ballot(owner)) {
+            for ballot in [1]
+                .into_iter()
+                .chain(list_recent_ballots(self.find_open_ballot(owner)))
+            {
                 for is_yes in [false, true] {
                     if intents.get_senders(ballot, is_yes).contains(self.own) {
                         stated.entry(ballot).or_default()[usize::from(is_yes)].insert(owner);

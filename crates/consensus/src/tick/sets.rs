@@ -104,16 +104,11 @@ impl Sets {
         }
     }
 
-    /// Drops the padded sets of other owners than `own`, and returns the digests to echo.
-    pub(crate) fn take_echo(
-        &mut self,
-        own: ReplicaId,
-        mut sizes: SetSizes,
-    ) -> [Option<Digest>; REPLICA_COUNT] {
+    /// Drops the padded ones among the direct sets of `owners`.
+    pub(crate) fn drop_padded_sets(&mut self, owners: ReplicaMask, mut sizes: SetSizes) {
         sizes.record_sets(self.direct.iter().flatten().map(|held| &*held.set));
-        for held in &mut self.direct {
-            held.take_if(|held| held.set.owner != own && sizes.is_padded(&held.set));
+        for owner in owners.iter() {
+            self.direct[owner.index()].take_if(|held| sizes.is_padded(&held.set));
         }
-        (self.direct.each_ref()).map(|held| held.as_ref().map(|held| held.digest))
     }
 }

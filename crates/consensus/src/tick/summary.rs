@@ -6,17 +6,12 @@ use vumara_protocol::{
     Claim, Digest, EchoEntry, REPLICA_COUNT, ReplicaId, ReplicaMask, TickStatement,
 };
 
-/// The kind of instance that counts all verified claims.
-pub(super) const ALL_CLAIMS: usize = 0;
-/// The kind that counts only timely echoes.
-pub(super) const TIMELY_ECHOES: usize = 1;
-
 #[derive(Debug, Default)]
 pub(crate) struct Summary {
-    /// By kind of instance, the owners with a notarization or 5 absent echoes.
-    pub(crate) echoed_owners: [ReplicaMask; 2],
+    pub(crate) notarized_owners: ReplicaMask,
     pub(crate) decided_owners: ReplicaMask,
-    /// Those of them that absent echoes have excluded.
+    pub(crate) included_owners: ReplicaMask,
+    /// The owners that absent echoes have excluded.
     absent_owners: ReplicaMask,
     /// The first echo. This and the following fields also cover unverified and discarded statements.
     first_echo: Option<[EchoEntry; REPLICA_COUNT]>,
@@ -26,7 +21,7 @@ pub(crate) struct Summary {
     /// The owners with a yes in ballot 1.
     supported_owners: ReplicaMask,
     /// The owners with any other vote.
-    opposed_owners: ReplicaMask,
+    pub(crate) opposed_owners: ReplicaMask,
 }
 
 impl Summary {
@@ -50,23 +45,26 @@ impl Summary {
         }
     }
 
-    pub(crate) fn record_echo_quorums(&mut self, kind: usize, instances: &[Instance]) {
-        for owner in self.echoed_owners[kind].complement().iter() {
-            let instance = &instances[owner.index()];
-            let is_absent = instance.get_decision() == Some(Decision::Absent);
-            if is_absent {
-                self.absent_owners.insert(owner);
-            }
-            if is_absent || instance.get_notarized().is_some() {
-                self.echoed_owners[kind].insert(owner);
-            }
-        }
+    /// Returns the owners without a notarization or 5 absent echoes.
+    pub(crate) fn find_unechoed_owners(&self) -> ReplicaMask {
+        self.notarized_owners.union(self.absent_owners).complement()
     }
 
-    pub(crate) fn record_decisions(&mut self, instances: &[Instance]) {
+    pub(crate) fn record_quorums(&mut self, instances: &[Instance]) {
+        for owner in self.find_unechoed_owners().iter() {
+            let instance = &instances[owner.index()];
+            if instance.get_decision() == Some(Decision::Absent) {
+                self.absent_owners.insert(owner);
+            } else if instance.get_notarized().is_some() {
+                self.notarized_owners.insert(owner);
+            }
+        }
         for owner in self.decided_owners.complement().iter() {
-            if instances[owner.index()].get_decision().is_some() {
+            if let Some(decision) = instances[owner.index()].get_decision() {
                 self.decided_owners.insert(owner);
+                if decision.is_inclusion() {
+                    self.included_owners.insert(owner);
+                }
             }
         }
     }

@@ -336,10 +336,12 @@ fn certificate_with_repeated_signers_is_refused() {
 #[test]
 fn restarted_replica_counts_its_own_logged_vote() {
     let mut cluster = Cluster::start(create_config());
+    cluster.stop_replicas(&[X, Y]);
+    // Their sets are then absent, which needs no further vote of A.
+    cluster.run_for_ms(300);
     let tick = cluster.find_future_tick();
     let is_tick_vote =
         move |message: &Message| get_tick(message) == Some(tick) && has_vote(message);
-    cluster.stop_replicas(&[X, Y]);
     cluster.set_filter(&CORRECT, move |_, _, message| {
         drop_if(is_tick_vote(message))
     });

@@ -111,11 +111,11 @@ fn requests_cannot_fill_a_slow_link() {
 }
 
 #[test]
-fn withheld_sets_cost_one_hop_bound() {
+fn withheld_sets_cost_only_the_fast_phase() {
     let mut cluster = Cluster::start_loaded(create_site_config(20, &[X, Y]));
     cluster.begin_attack(&[X, Y], WITHHELD);
     cluster.run_for_ms(2_000);
-    cluster.finish_within(80);
+    cluster.finish_within(130);
 }
 
 #[test]

@@ -15,6 +15,7 @@ use vumara_adversary::peer::{
     Delivery, HeartbeatLies, OtherSets, PeerFault, SetContents, Strategy, VoteMove,
 };
 use vumara_consensus::Phase;
+use vumara_consensus::Settings;
 use vumara_consensus::message::{Heartbeat, Message};
 use vumara_consensus::timing::PERIOD_TICKS;
 use vumara_simulator::{
@@ -91,9 +92,19 @@ fn replica_that_reads_the_backlog_of_a_long_pause_keeps_the_deadline() {
 }
 
 /// The open ticks need further ballots, and then a new client needs 2 orderings: an open and its
-/// input. The liars make each take 300 ms.
+/// input. The liars make each take the whole schedule, which must fit the network.
 #[test]
 fn new_sessions_after_a_partition_keep_the_deadline_beside_2_liars_on_a_national_network() {
+    open_sessions_after_a_partition(60);
+}
+
+#[test]
+#[should_panic(expected = "the deadline is missed")]
+fn new_sessions_after_a_partition_keep_the_deadline_with_the_default_longest_hop() {
+    open_sessions_after_a_partition(Settings::default().max_hop_ms);
+}
+
+fn open_sessions_after_a_partition(max_hop_ms: u64) {
     let strategy = Strategy {
         period_ticks: 16,
         contents: SetContents::True,
@@ -113,11 +124,13 @@ fn new_sessions_after_a_partition_keep_the_deadline_beside_2_liars_on_a_national
         },
     };
     assert_deadline_is_kept((0..150).map(|seed| {
-        let mut cluster = Cluster::start(Config {
+        let mut config = Config {
             seed,
             topology: Topology::NATIONAL,
             ..create_site_config(0, &[A, E])
-        });
+        };
+        config.settings.max_hop_ms = max_hop_ms;
+        let mut cluster = Cluster::start(config);
         cluster.begin_attack(&[A, E], PeerFault::PartialProposal);
         cluster.begin_attack(&[A, E], PeerFault::Adaptive(strategy));
         cluster

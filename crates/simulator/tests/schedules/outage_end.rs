@@ -82,7 +82,6 @@ fn end_of_a_power_loss_keeps_the_deadline_beside_2_liars() {
 }
 
 #[test]
-#[should_panic(expected = "the deadline is missed")]
 fn end_of_a_partition_keeps_the_deadline_beside_2_crashed_replicas() {
     check_outages(&[None], begin_partition);
 }

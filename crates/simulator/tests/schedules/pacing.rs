@@ -69,7 +69,7 @@ fn burst_after_an_idle_period_keeps_the_bound_beside_2_liars() {
         println!("wait_ms={wait_ms} limit_ms={limit_ms}");
         assert!(wait_ms <= limit_ms);
         let interval_us = cluster.get_status(A).tick_interval_us;
-        assert!(interval_us < 11_000, "interval_us={interval_us}");
+        assert!(interval_us <= 16_000, "interval_us={interval_us}");
         assert_eq!(count_exclusions(&cluster), excluded_count);
         reconnect_and_finish(cluster, faults);
     }

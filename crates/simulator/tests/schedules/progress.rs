@@ -47,7 +47,7 @@ fn liars_cannot_use_up_ballots_beside_a_slow_disk() {
         begin_obstruction(&mut cluster, &[X, Y], Obstruction::Ballots);
         cluster.run_for_ms(4_000);
         let ballot = find_highest_ballot(&cluster);
-        assert!((4..=9).contains(&ballot), "ballot={ballot}");
+        assert!((3..=9).contains(&ballot), "ballot={ballot}");
         cluster.finish_within(limit_ms);
     }
 }
@@ -68,7 +68,8 @@ fn liar_cannot_lengthen_ballot_timeouts_during_an_outage() {
         assert!((4..=11).contains(&ballot), "ballot={ballot}");
         cluster.stop_replicas(&[X]);
         cluster.simulation.end_fault(pause);
-        cluster.finish_recovery_within(200);
+        // The crash of X costs the first ticks Δ.
+        cluster.finish_recovery_within(300);
     }
 }
 
@@ -94,7 +95,6 @@ fn exclusions_beside_a_replica_150_ms_away_take_at_most_600_ms() {
 }
 
 #[test]
-#[should_panic(expected = "limit_ms=600")]
 fn abstentions_beside_a_replica_150_ms_away_take_at_most_600_ms() {
     check_obstruction(Obstruction::Abstentions, 150, 600);
 }
@@ -123,7 +123,6 @@ fn check_long_obstruction(variant: Obstruction) {
 }
 
 #[test]
-#[should_panic(expected = "left == right")]
 fn forced_ballots_beside_a_replica_150_ms_away_keep_the_deadline() {
     check_long_obstruction(Obstruction::Ballots);
 }
@@ -150,35 +149,37 @@ fn liars_that_behave_until_the_hop_bound_has_fallen_gain_nothing() {
     cluster.finish_within(600);
 }
 
-/// No cluster with this round trip meets the deadline under attack, but its hop bound rises far enough.
 #[test]
-fn inputs_are_ordered_beside_a_replica_that_needs_more_than_the_rapid_rise() {
-    let config = Config {
-        deadline_us: 15_000 * MILLISECOND,
-        ..create_distant_config(300)
-    };
-    let mut cluster = Cluster::start_scripted(config);
-    cluster.run_for_ms(1_000);
-    begin_obstruction(&mut cluster, &[X, Y], Obstruction::Exclusions);
-    cluster.run_for_ms(15_000);
-    cluster.simulation.take_waits();
-    cluster.run_for_ms(5_000);
-    cluster.finish_within(1_500);
+fn liars_beside_a_replica_300_ms_away_delay_no_input_by_1_500_ms() {
+    for (_, variant) in Obstruction::VARIANTS {
+        let mut cluster = Cluster::start_scripted(Config {
+            deadline_us: 1_500 * MILLISECOND,
+            ..create_distant_config(300)
+        });
+        cluster.run_for_ms(1_000);
+        begin_obstruction(&mut cluster, &[X, Y], *variant);
+        cluster.run_for_ms(15_000);
+        cluster.finish_within(1_500);
+    }
 }
 
-/// Above 112 ms the hop bound rises slowly, because liars can imitate a slow replica in an outage.
+/// The round trip to E is over 3Δ, so the liars exclude its echoes until the timeout has grown.
 #[test]
-#[should_panic(expected = "limit_ms=3000")]
-fn liars_beside_a_replica_300_ms_away_delay_no_input_by_10_round_trips() {
-    let config = Config {
-        deadline_us: 15_000 * MILLISECOND,
-        ..create_distant_config(300)
-    };
-    let mut cluster = Cluster::start_scripted(config);
-    cluster.run_for_ms(1_000);
-    begin_obstruction(&mut cluster, &[X, Y], Obstruction::Exclusions);
-    cluster.run_for_ms(15_000);
-    cluster.finish_within(3_000);
+fn cluster_slows_down_and_does_not_halt_beyond_its_longest_hop() {
+    for variant in [Obstruction::Exclusions, Obstruction::Rotation] {
+        let mut config = Config {
+            deadline_us: 15_000 * MILLISECOND,
+            ..create_distant_config(300)
+        };
+        config.settings.max_hop_ms = 40;
+        let mut cluster = Cluster::start_scripted(config);
+        cluster.run_for_ms(1_000);
+        begin_obstruction(&mut cluster, &[X, Y], variant);
+        cluster.run_for_ms(15_000);
+        cluster.simulation.take_waits();
+        cluster.run_for_ms(5_000);
+        cluster.finish_within(1_500);
+    }
 }
 
 /// The heartbeats of E are prompt, so no round trip shows that its echoes take 100 ms.
@@ -212,23 +213,23 @@ fn abstentions_in_advance_do_not_outrun_a_slow_disk() {
     cluster.finish_within(600);
 }
 
-/// While E is cut off, the liars look like distant correct replicas.
+/// While E is cut off, the liars look like distant correct replicas, and every tick is short.
 #[test]
-fn hop_bound_that_liars_raised_in_an_outage_ends_with_it() {
+fn timeout_that_liars_extended_in_an_outage_ends_with_it() {
     let mut cluster = Cluster::start_scripted(create_distant_config(0));
     begin_obstruction(&mut cluster, &[X, Y], Obstruction::Exclusions);
     let partition = cluster.partition_replicas(&[E], Healing::Reconnect);
     cluster.run_for_ms(20_000);
-    assert!(cluster.get_status(A).hop_bound_us > 200 * MILLISECOND);
+    assert!(cluster.get_status(A).extended_timeout_us > 500 * MILLISECOND);
     cluster.simulation.end_fault(partition);
     cluster.run_for_ms(1_000);
-    assert!(cluster.get_status(A).hop_bound_us < 10 * MILLISECOND);
+    assert!(cluster.get_status(A).extended_timeout_us < 50 * MILLISECOND);
     cluster.finish_recovery_within(400);
 }
 
 /// Three correct replicas hear all others throughout. In the second case, all heartbeats continue.
 #[test]
-fn hop_bound_that_liars_raised_ends_with_the_fault_of_one_link() {
+fn timeout_that_liars_extended_ends_with_the_fault_of_one_link() {
     let links = LinkSet::one_way(to_mask(&[B]), to_mask(&[D]));
     let cut = Fault::Partition {
         links,
@@ -244,7 +245,7 @@ fn hop_bound_that_liars_raised_ends_with_the_fault_of_one_link() {
         println!("fault={fault:?}");
         let fault = cluster.simulation.begin_fault(fault);
         cluster.run_for_ms(30_000);
-        assert!(cluster.get_status(A).hop_bound_us > 400 * MILLISECOND);
+        assert!(cluster.get_status(A).extended_timeout_us > 800 * MILLISECOND);
         cluster.simulation.end_fault(fault);
         cluster.run_for_ms(2_000);
         cluster.finish_recovery_within(1_000);
@@ -262,7 +263,7 @@ fn liars_cannot_keep_the_hop_bound_raised_after_an_outage() {
             let delay_us = u64::from(to == A) * 500 * MILLISECOND;
             replace_with(Message::Heartbeat(Heartbeat {
                 returned_at: heartbeat.returned_at.saturating_sub(delay_us),
-                late_bound_us: u32::MAX,
+                hop_bound_us: u32::MAX,
                 ..heartbeat.clone()
             }))
         }
@@ -281,7 +282,7 @@ fn liars_cannot_keep_the_hop_bound_raised_after_an_outage() {
     cluster.finish();
 }
 
-/// The liars exclude only the sets of `owners`, so the hop bound does not rise. A client reaches A, B and C.
+/// The liars exclude only the sets of `owners`, so 5 remain. A client reaches A, B and C.
 fn exclude_sets_of_reached_replicas(round_trip_ms: u64, owners: &[ReplicaId]) -> Cluster {
     let denied = to_mask(owners);
     let mut cluster = Cluster::start_scripted(create_distant_config(round_trip_ms));
@@ -328,7 +329,6 @@ fn device_that_reaches_3_replicas_keeps_the_deadline_at_150_ms_while_liars_exclu
 }
 
 #[test]
-#[should_panic(expected = "limit_ms=1000")]
 fn device_that_reaches_3_replicas_keeps_the_deadline_at_150_ms_while_liars_exclude_two() {
     exclude_sets_of_reached_replicas(150, &[A, B]).finish_within(1_000);
 }
@@ -351,7 +351,6 @@ fn device_that_reaches_3_replicas_is_served_while_2_of_their_sets_arrive_after_t
 /// A replica is ready only while its sets are included. E is 150 ms away, and X and Y echo its sets as
 /// absent. Their high hop bound makes it send those too late for the others.
 #[test]
-#[should_panic(expected = "no recent set is included")]
 fn liars_do_not_keep_a_distant_replica_from_being_ready() {
     let mut cluster = Cluster::start_scripted(create_distant_config(150));
     cluster.run_for_ms(1_000);
@@ -362,7 +361,6 @@ fn liars_do_not_keep_a_distant_replica_from_being_ready() {
             replace_with(Message::Heartbeat(Heartbeat {
                 hop_bound_us: bound_us,
                 applied_bound_us: bound_us,
-                late_bound_us: 0,
                 ..heartbeat.clone()
             }))
         }

@@ -150,6 +150,9 @@ fn silent_coordinator_costs_one_timeout_and_no_ballot() {
     cluster.inject_claim(Y, &[A], tick, echo.clone());
     wait_for_votes(&mut cluster, 1);
     cluster.inject_claim(Y, &CORRECT, tick, echo);
+    for signer in [X, Y] {
+        cluster.inject_claim(signer, &[A], tick, create_votes(2, X, true));
+    }
     cluster.inject_claim(Y, &[A], tick, create_votes(1, X, false));
     wait_for_votes(&mut cluster, 2);
     set_filter(&mut cluster, false);
@@ -190,11 +193,11 @@ fn resume_needed_replica(index: u64) -> Report {
 fn resumed_replica_abstains_from_few_ticks_beyond_its_stop() {
     check_seeds(0..32, |index| {
         let report = resume_needed_replica(index);
-        // E waits 500 ms for the answers of X and Y. The open ticks and one ordering then take 125 ms each.
+        // E waits 500 ms for the answers of X and Y. The open ticks and one ordering then take up to 175 ms each.
         assert!(report.max_recovery_us <= 825 * MILLISECOND, "{report:?}");
         // This counts from the first answer of E, which precedes the open ticks if its own vote decides one.
         assert!(
-            report.max_counted_wait_us <= 300 * MILLISECOND,
+            report.max_counted_wait_us <= 400 * MILLISECOND,
             "{report:?}"
         );
     });

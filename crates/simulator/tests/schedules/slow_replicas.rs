@@ -181,6 +181,11 @@ fn one_late_set_among_exactly_five_costs_only_its_delay() {
     cluster.finish_within(250);
 }
 
+/// The fast phase excludes a withheld set by 2 further votes. With slower syncs, absent echoes do.
+fn compute_exclusion_ms(delay_ms: u64) -> u64 {
+    if delay_ms < 100 { 4 * delay_ms } else { 0 }
+}
+
 /// X and Y look healthy but never vote. A vote waits for the sync in progress, and then for its own.
 #[test]
 fn slow_syncs_of_exactly_five_replicas_cause_no_backlog() {
@@ -195,9 +200,14 @@ fn slow_syncs_of_exactly_five_replicas_cause_no_backlog() {
         cluster.slow_down_disks(slow, delay_ms);
         // Until the tick interval has grown, sets also wait for the horizon's syncs.
         cluster.run_for_ms(2_000);
-        assert!(cluster.simulation.take_waits().get_longest() < 5 * delay_ms * MILLISECOND);
+        let exclusion_ms = compute_exclusion_ms(delay_ms);
+        let onset_us = cluster.simulation.take_waits().get_longest();
+        assert!(
+            onset_us < (5 * delay_ms + exclusion_ms) * MILLISECOND,
+            "onset_us={onset_us}"
+        );
         cluster.run_for_ms(4_000);
-        cluster.finish_within(2 * delay_ms + 50);
+        cluster.finish_within(2 * delay_ms + exclusion_ms + 50);
     }
 }
 
@@ -213,7 +223,8 @@ fn run_slow_syncs(slow: &[ReplicaId], delay_ms: u64) -> Cluster {
 #[test]
 fn slow_syncs_of_exactly_five_replicas_cost_4_syncs_from_their_onset() {
     for delay_ms in [20, 100, 250] {
-        run_slow_syncs(&CORRECT, delay_ms).finish_within(4 * delay_ms + 50);
+        run_slow_syncs(&CORRECT, delay_ms)
+            .finish_within(4 * delay_ms + compute_exclusion_ms(delay_ms) + 50);
     }
 }
 
@@ -284,7 +295,7 @@ fn limited_disks_and_two_faulty_replicas_leave_a_margin_to_the_deadline() {
             cluster.simulation.end_fault(fault_id);
             cluster.restart_replicas(&[X, Y]);
             cluster.run_for_ms(8_000);
-            cluster.finish_recovery_within(850);
+            cluster.finish_recovery_within(900);
         }
     }
 }

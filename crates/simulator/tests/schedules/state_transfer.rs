@@ -119,7 +119,7 @@ fn peers_that_refuse_a_chunk_do_not_keep_others_from_being_asked() {
         _ => Delivery::Deliver,
     });
     let outage = cluster.stop_replicas(&[A]);
-    cluster.simulation.damage_disk(Y, Damage::CorruptSnapshot);
+    cluster.simulation.damage_disk(Y, Damage::Wipe);
     cluster.wait_until(|cluster| cluster.get_status(Y).transfer_count == 1);
     cluster.simulation.end_fault(outage);
     cluster.finish();

@@ -127,9 +127,7 @@ fn liars_cannot_hide_a_replica_with_a_quarter_of_a_core() {
     check_waits(Case { attack, ..ATTACK }, 1_000);
 }
 
-/// An abstention or a return ends the wait for the echo of E, since either can explain missing echoes.
 #[test]
-#[should_panic(expected = "waits_ms")]
 fn liars_that_abstain_keep_the_deadline_beside_an_eighth_of_a_core() {
     let attack = Some(PeerFault::Obstruction(Some(Obstruction::Abstentions)));
     check_waits(Case { attack, ..CRASH }, 1_000);
