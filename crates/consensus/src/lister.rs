@@ -177,19 +177,20 @@ impl Lister {
         let burst_count = self.window.compute_burst_count(interval);
         self.advance_shedding(now, peers);
         let room = self.window.compute_room(now);
-        let room_end = room.and_then(|input_count| self.pool.find_admission_end(input_count));
         let budget = SetBudget {
             shedding_end: self.shedding_end,
             is_overloaded: self.is_overloaded(),
             input_count: burst_count.min(self.set_sizes.get_max_input_count()),
             byte_count: self.set_sizes.get_max_byte_count(),
             // Bursts would fill a saturated link's queue faster than the hop bound follows, and split ticks.
-            admission_count: match self.is_overloaded() && room.is_some() {
-                true => self.window.compute_mean_count(interval),
-                false => burst_count,
+            admission_count: match room {
+                Some(room) if self.is_overloaded() => {
+                    room.min(self.window.compute_mean_count(interval))
+                }
+                Some(room) => room.min(burst_count),
+                None => burst_count,
             },
-            admission_end: (room_end.into_iter().chain(self.lag_start).min())
-                .unwrap_or(Micros::MAX),
+            admission_end: self.lag_start.unwrap_or(Micros::MAX),
         };
         let (inputs, weight) = self.pool.take_inputs(tick, budget);
 
@@ -276,12 +277,20 @@ impl Lister {
         (self.pool).requeue_inputs(applied.unmatched_inputs.into_iter(), true);
     }
 
-    pub(crate) fn compute_flow_status(&self, now: Micros) -> FlowStatus {
+    /// Three peers have executed `relayed_tick`. Only a resend makes this replica answer with their results,
+    /// so its own lag must not delay that, except in an overload, which has no relay.
+    pub(crate) fn compute_flow_status(&self, now: Micros, relayed_tick: u64) -> FlowStatus {
+        let finished_tick = if self.is_overloaded() {
+            0
+        } else {
+            relayed_tick
+        };
         let get_age = |time: Option<Micros>| time.map_or(0, |time| now.saturating_sub(time));
         let queue_age = get_age(self.pool.find_admission_end(0));
         let shed_age = get_age(self.pool.find_oldest_shed_time());
         FlowStatus {
-            delay: queue_age.max(shed_age) + get_age(self.window.find_oldest_listing_time()),
+            delay: queue_age.max(shed_age)
+                + get_age(self.window.find_listing_time_after(finished_tick)),
             report_share: self.throttle.compute_share(self.pool.count_arrived()),
             has_backlog: queue_age > MIN_BACKLOG_AGE || self.is_overloaded(),
             read_interval: self.saturation.compute_read_interval(),

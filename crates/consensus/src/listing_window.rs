@@ -191,16 +191,17 @@ impl ListingWindow {
         BURST_FACTOR * self.compute_mean_count(tick_interval)
     }
 
-    /// Returns when the oldest set in flight was listed.
-    pub(crate) fn find_oldest_listing_time(&self) -> Option<Micros> {
-        self.in_flight.front().map(|set| set.listed_at)
+    /// Returns when the oldest set in flight above `tick` was listed.
+    pub(crate) fn find_listing_time_after(&self, tick: u64) -> Option<Micros> {
+        let set = self.in_flight.iter().find(|set| set.tick > tick);
+        set.map(|set| set.listed_at)
     }
 
     /// Returns how many more inputs may be in flight, if that is limited.
     pub(crate) fn compute_room(&self, now: Micros) -> Option<usize> {
         // Sets that are still this young cannot exceed the target, even at the burst rate.
         let is_limited =
-            now >= self.find_oldest_listing_time()? + TARGET_LATENCY / BURST_FACTOR as Micros;
+            now >= self.in_flight.front()?.listed_at + TARGET_LATENCY / BURST_FACTOR as Micros;
         let size = self.compute_open_size().max(self.compute_floor());
         is_limited.then(|| size.saturating_sub(self.compute_in_flight_weight()))
     }

@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::{MILLISECOND, Micros, NodeStatus, PeerStatus};
-use vumara_protocol::{AGREEMENT_QUORUM, Digest, ReplicaId};
+use vumara_protocol::{AGREEMENT_QUORUM, Digest, MATCH_QUORUM, ReplicaId};
 
 impl Node {
     fn is_key_expired(&self, now: Micros) -> bool {
@@ -31,7 +31,9 @@ impl Node {
 
     /// Returns the values for receipts at `now`.
     pub fn get_flow_status(&self, now: Micros) -> crate::FlowStatus {
-        self.lister.compute_flow_status(now)
+        let relayed_tick =
+            (self.get_peers_executed_tick(now, MATCH_QUORUM)).min(self.ledger.get_applied_tick());
+        self.lister.compute_flow_status(now, relayed_tick)
     }
 
     /// Describes the ordering state at `now`.
