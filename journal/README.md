@@ -15,6 +15,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 ## Ordering
 
 - [parallel-sets](parallel-sets.md): why every replica proposes a set, and there is no leader.
+- [bounded-ordering](bounded-ordering.md): why the deadlines follow from one setting, and what that costs.
 - [progress](progress.md): keeping ordering live beside liars and unequal replicas, and everything that a peer can move.
 - [deadline-after-outages](deadline-after-outages.md): why inputs waited after an outage, and which restored tests failed.
 - [ordering-candidate-a](ordering-candidate-a.md): the leader-based design that lost to parallel sets.
@@ -149,6 +150,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [flaky-tests](flaky-tests.md): tests that failed by chance, and their causes.
 - [changed-tests/harness](changed-tests/harness.md): the tests of the deadline that were restored, and which of them failed.
 - [changed-tests/clients](changed-tests/clients.md): the tests that asserted a permission under a lapsed rear, or service after a restore.
+- [changed-tests/ordering](changed-tests/ordering.md): the tests that the bounded ordering relaxed or replaced.
 - [check-of-changed-tests](check-of-changed-tests.md): an independent check of the tests that changed since 8392d80.
 - [compiler-defect](compiler-defect.md): a wrong count that only release builds showed.
 - [leads-of-the-tools](leads-of-the-tools.md): which suspected faults of the audit, status, importers and load generator were real.

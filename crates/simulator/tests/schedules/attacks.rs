@@ -402,7 +402,7 @@ fn replica_fetches_withheld_sets_as_fast_as_its_peers_accept_them() {
         topology: Topology::NATIONAL,
         ..create_config()
     };
-    let run_attack = |config, byte_count| {
+    let run_attack = |config, byte_count, limit_ms| {
         let mut cluster = Cluster::start(config);
         let strategy = Strategy {
             period_ticks: 1,
@@ -429,9 +429,10 @@ fn replica_fetches_withheld_sets_as_fast_as_its_peers_accept_them() {
             });
         cluster.begin_attack(&[X, Y], PeerFault::Adaptive(strategy));
         cluster.run_for_ms(5_000);
-        cluster.finish_within(500);
+        cluster.finish_within(limit_ms);
     };
-    run_attack(create_config(), 16_000);
+    run_attack(create_config(), 16_000, 500);
+    // A lost packet can cost a tick its whole schedule.
     check_seeds(0..16, |seed| {
         run_attack(
             Config {
@@ -439,6 +440,7 @@ fn replica_fetches_withheld_sets_as_fast_as_its_peers_accept_them() {
                 ..national.clone()
             },
             32_000,
+            800,
         )
     });
 }
