@@ -293,7 +293,6 @@ fn seed_5000040903_has_no_late_report_after_an_outage() {
 
 /// After an outage beside 2 liars, the open ticks end, and then a new session or a command needs 2 orderings.
 #[test]
-#[should_panic(expected = "check: Deadline")]
 fn seed_920010_has_time_for_two_orderings_after_an_outage() {
     check_variants(920_010);
 }
@@ -305,7 +304,6 @@ fn seed_5000100206_has_time_for_two_orderings_after_an_outage() {
 }
 
 #[test]
-#[should_panic(expected = "check: Deadline")]
 fn seed_40019913_has_time_for_two_orderings_after_an_outage() {
     check_variants(40_019_913);
 }
@@ -335,9 +333,8 @@ fn seed_10000002059_keeps_the_deadline_beside_unequal_replicas() {
     check_variants(10_000_002_059);
 }
 
-/// A restarted train needs 3 orderings: a probe, its open and its request. The liars make each take 300 to 420 ms.
+/// A restarted train needs 3 orderings: a probe, its open and its request. In 0.5.0, the liars made each take 300 to 420 ms.
 #[test]
-#[should_panic(expected = "check: Deadline")]
 fn network_seed_9000000011_keeps_the_deadline() {
     assert_eq!(run_seed(9_000_000_011).violations, []);
 }
