@@ -343,5 +343,5 @@ fn network_seed_9000000011_keeps_the_deadline() {
 #[test]
 #[should_panic(expected = "check: Deadline")]
 fn network_seed_4900000014_keeps_the_deadline() {
-    assert_eq!(run_seed(4_900_000_014).violations, []);
+    check_variant_range(4_900_000_014, 0..8);
 }
