@@ -16,9 +16,13 @@ A stop needs `vumara recover`, so a false one is costly: neither 2 liars nor a s
 **Measured** in the simulator, from the devices' return until 3 replicas have stopped: 51 to 60 ms in 4 schedules, whose dispatchers send commands. Only a batch with a command and the last of a period have the clocks, so an idle cluster takes up to 2 s more.
 Every simulated seed runs the detector, and counts a stop as a violation.
 
+**Wrong guesses.** The replica first sent its frame as soon as an input arrived. A client takes any bytes for a sign of life, and three simulated overloads failed. The frame now travels with the next response.
+The observer first showed the last finalization of its newest segment, which has none just after a checkpoint. The test on processes failed in about one run of six.
+
 **What stays.**
 
 - The cluster answers from the second history until then. Withholding answers while a certificate is pending would let a stolen device delay a lagging replica.
+  A client could refuse an answer below its certificate's height to an input that it sent later. That was not built: both clients still follow a cluster that uses heights again.
 - Three replicas that lie one after another can sign one false answer, and a stolen device can show it. A replica cannot tell that from a restore during a power loss. Those keys count as faulty until they are replaced, and then no longer count here.
 - Many stolen devices can fill the pending certificates, and so hide a fork. One cannot.
 - A device sends nothing to a replica that has restarted again from a snapshot above the device's height.
