@@ -13,7 +13,7 @@ A model used the control room as a dispatcher would, with each area's own key fi
 | Area names in the reason | Readable, but 256 areas do not fit 200 bytes. |
 | **A bit mask in the reason, before the existing hash** | Chosen. It takes at most 91 bytes, and consoles of 0.5.0 still recognize the hash. |
 
-The hash covers the identifier, the kind and the set of selectors. It omits the areas, the keys and `--area`, so dispatchers with different files get the same one, and an order needs the union of its parts' areas. It omits the reason's text, which a second dispatcher retypes.
+The hash covers the identifier, the kind and the set of selectors. It omits the areas, the keys and `--area`, so dispatchers with different files get the same one, and an order needs the union of its parts' areas. Parts must also have the same reason. At first they needed only the hash, so that a second dispatcher could retype it, and a tester had one gang's closure complete another's.
 A long reason used to drop the tag. It is now shortened, because refusing it would refuse a stop.
 
 A stop of a train needs no tag. It is missing in distant areas as a rule, since a dispatcher has no keys there, so the control room asks only for the areas that the train can reach.

@@ -73,7 +73,7 @@ impl OrderTag {
         }
     }
 
-    /// Returns what the parts of one order share.
+    /// Returns what the parts of one order share, besides the text of their reason.
     pub fn get_hash(&self) -> &str {
         &self.hash
     }
@@ -82,15 +82,15 @@ impl OrderTag {
 /// The tagged restrictions that are known in a network.
 #[derive(Default)]
 pub struct OrderIndex {
-    /// By hash: the areas that any part needs, and those that have a part.
-    orders: BTreeMap<String, (BTreeSet<usize>, BTreeSet<usize>)>,
+    /// By hash and text: the areas that any part needs, and those that have a part.
+    orders: BTreeMap<(String, String), (BTreeSet<usize>, BTreeSet<usize>)>,
 }
 
 impl OrderIndex {
     /// Records that `area` has a restriction with `reason`.
     pub fn add_part(&mut self, area: usize, reason: &str) {
-        if let (_, Some(tag)) = OrderTag::split_reason(reason) {
-            let (needed, present) = self.orders.entry(tag.hash).or_default();
+        if let (text, Some(tag)) = OrderTag::split_reason(reason) {
+            let (needed, present) = self.orders.entry((tag.hash, text.to_owned())).or_default();
             needed.extend(tag.areas);
             present.insert(area);
         }
@@ -99,8 +99,8 @@ impl OrderIndex {
     /// Returns the areas that the order of a restriction with `reason` needs, and in which it has no
     /// recorded part.
     pub fn list_absent_areas(&self, reason: &str) -> Vec<usize> {
-        let tag = OrderTag::split_reason(reason).1;
-        let order = tag.and_then(|it| self.orders.get(&it.hash));
+        let (text, tag) = OrderTag::split_reason(reason);
+        let order = tag.and_then(|it| self.orders.get(&(it.hash, text.to_owned())));
         order.map_or_else(Vec::new, |(needed, present)| {
             needed.difference(present).copied().collect()
         })
@@ -151,8 +151,9 @@ mod tests {
         let reason = create_tag(7, &[0, 1]).format_reason("Flood");
         index.add_part(0, &reason);
         index.add_part(1, &create_tag(8, &[0, 1]).format_reason("Flood"));
+        index.add_part(1, &create_tag(7, &[0, 1]).format_reason("Another gang"));
         assert_eq!(index.list_absent_areas(&reason), [1]);
-        index.add_part(1, &create_tag(7, &[1, 2]).format_reason("High water"));
+        index.add_part(1, &create_tag(7, &[1, 2]).format_reason("Flood"));
         assert_eq!(index.list_absent_areas(&reason), [2]);
         assert_eq!(index.list_absent_areas("Flood"), [0; 0]);
     }

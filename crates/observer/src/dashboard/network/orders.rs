@@ -57,7 +57,10 @@ impl Part<'_> {
     /// different commands, share only an identifier and a reason.
     fn create_key(&self) -> String {
         match self.tag.as_ref().filter(|it| !it.areas.is_empty()) {
-            Some(tag) => tag.get_hash().to_owned(),
+            Some(tag) => {
+                let text = OrderTag::split_reason(self.get_reason()).0;
+                format!("{} {text}", tag.get_hash())
+            }
             None => format!(
                 "{} {} {}",
                 self.get_id(),
