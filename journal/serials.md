@@ -41,4 +41,4 @@ The wait infers what a sender meant from when it called. It misses a stall of up
 
 A network client's `lift_restriction` chooses the restrictions itself, so it now lifts only the serials that it read after imposing them. That replaced its comparison of kinds, reasons and tags.
 
-The costs: a console that has never shown a restriction needs `--serial` or a `list` first, and consoles that share a directory share what they have shown.
+The costs: a console that has never shown a restriction needs `--serial` or a `list` first, and in a shared directory a dispatcher who has never seen an identifier uses what another was shown. That keeps two dispatchers' confirmations on one machine working. One table for all let another's `list` replace what a dispatcher had seen, as a tester found.

@@ -387,6 +387,7 @@ fn command_without_a_serial_applies_only_to_what_the_console_has_shown() {
 
     let lift = Command::Lift { id }.with_serial("0.0".parse().unwrap());
     send_commands(&railway, 0, &[lift, closure]);
+    railway.run_dispatch("--dispatcher 1 list", APPLIED);
     assert_refusals(&mut railway, "0.1");
     railway.run_dispatch("show-restriction 7", APPLIED);
     railway.run_dispatch("lift 7", APPLIED);

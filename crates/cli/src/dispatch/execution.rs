@@ -97,7 +97,12 @@ impl Execution {
     }
 
     /// Saves the serials that the output has with a description of their objects.
-    pub fn save_shown_serials(&self, known: &KnownConfiguration, action: &Action) {
+    pub fn save_shown_serials(
+        &self,
+        session: &Session,
+        known: &KnownConfiguration,
+        action: &Action,
+    ) {
         let mut serials = match action.can_name_serial() || matches!(action, Action::ListProposals)
         {
             true => Serials::new(),
@@ -117,7 +122,7 @@ impl Execution {
             }
         }
         if !serials.is_empty() {
-            _ = store_shown_serials(known.get_config(), &serials);
+            _ = store_shown_serials(known.get_config(), session.console.dispatcher, &serials);
         }
     }
 
@@ -180,7 +185,8 @@ fn send_with_details(
     if let Some(object) = SerialObject::from_command(&command) {
         let restriction = session.read_serial(object)?;
         if command.split_serial().1.is_none() {
-            let serial = shown_serials.select_serial(object, restriction);
+            let serial =
+                shown_serials.select_serial(session.console.dispatcher, object, restriction);
             return Ok(session.send_with_serial(command, serial)?);
         }
     }

@@ -138,7 +138,7 @@ pub fn run(mut arguments: Arguments) -> Result<ExitCode> {
         print_diagnostic!("{UNKNOWN_RESULT_ADVICE}");
     }
     arguments.save_certificates(certificate_file, &execution.list_certificates())?;
-    execution.save_shown_serials(&known, action);
+    execution.save_shown_serials(&session, &known, action);
     execution.save_links(&mut session, &mut known, arguments.certificate.is_some());
     Ok(status.to_exit_code())
 }

@@ -4,11 +4,12 @@
 //! --force-with-lease` names the last fetched commit. However long it is delayed, it thus applies to no
 //! later object. A missing, damaged or read-only file only makes `--serial` necessary.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Seek, Write};
 use std::path::PathBuf;
 
-use vumara_authority::{Recovery, RestrictionDetails, Serial};
+use vumara_authority::{DispatcherId, Recovery, RestrictionDetails, Serial};
 use vumara_config::ClusterConfig;
 
 use super::serials::{SerialObject, Serials};
@@ -22,19 +23,21 @@ const UNKNOWN_SERIAL: Serial = Serial {
     number: u64::MAX,
 };
 
+type SerialTable = BTreeMap<(SerialObject, DispatcherId), Serial>;
+
 fn get_path(config: &ClusterConfig) -> PathBuf {
     config.path.with_file_name(FILE_NAME)
 }
 
-fn read_serials(file: &File) -> io::Result<Serials> {
+fn read_serials(file: &File) -> io::Result<SerialTable> {
     let entries: Vec<_> = serde_json::from_str(&io::read_to_string(file)?)?;
-    Ok(Serials::from_iter(entries))
+    Ok(SerialTable::from_iter(entries))
 }
 
 /// What a console knew when it started.
 #[derive(Default)]
 pub struct ShownSerials {
-    serials: Serials,
+    serials: SerialTable,
     epoch: u32,
 }
 
@@ -53,28 +56,41 @@ impl ShownSerials {
     }
 
     /// Returns the serial for a command about `object`, which is now `restriction` if it is one. The
-    /// files of an epoch count as having shown the stop of its recovery.
+    /// files of an epoch count as having shown the stop of its recovery. What another dispatcher was
+    /// shown counts only if `dispatcher` has seen no object with that identifier.
     pub fn select_serial(
         &self,
+        dispatcher: DispatcherId,
         object: SerialObject,
         restriction: Option<RestrictionDetails>,
     ) -> Serial {
+        let shown_to_anyone =
+            (self.serials).range((object, DispatcherId(0))..=(object, DispatcherId(u32::MAX)));
         (restriction
             .filter(|it| it.summary.owner == Recovery::OWNER && it.serial.epoch <= self.epoch))
         .map(|it| it.serial)
-        .or(self.serials.get(&object).copied())
+        .or(self.serials.get(&(object, dispatcher)).copied())
+        .or(shown_to_anyone.map(|it| *it.1).max())
         .unwrap_or(UNKNOWN_SERIAL)
     }
 }
 
-/// Adds `serials` to that file, under a lock, since consoles can share a directory.
-pub fn store_shown_serials(config: &ClusterConfig, serials: &Serials) -> io::Result<()> {
+/// Adds the `serials` that `dispatcher` was shown to that file, under a lock, since consoles can share a directory.
+pub fn store_shown_serials(
+    config: &ClusterConfig,
+    dispatcher: DispatcherId,
+    serials: &Serials,
+) -> io::Result<()> {
     let mut options = File::options();
     let mut file = (options.read(true).write(true).create(true)).open(get_path(config))?;
     file.lock()?;
     let mut stored = read_serials(&file).unwrap_or_default();
-    stored.extend(serials);
-    let mut entries: Vec<(SerialObject, _)> = Vec::from_iter(stored);
+    stored.extend(
+        serials
+            .iter()
+            .map(|(&object, &serial)| ((object, dispatcher), serial)),
+    );
+    let mut entries = Vec::from_iter(stored);
     entries.sort_by_key(|&(_, serial)| std::cmp::Reverse(serial));
     entries.truncate(MAX_SERIAL_COUNT);
     file.set_len(0)?;

@@ -402,7 +402,7 @@ impl AreaConsole<'_, '_> {
         }
         report.certificates.extend(execution.list_certificates());
         let saves_certificates = arguments.certificate.is_some();
-        execution.save_shown_serials(self.known, action);
+        execution.save_shown_serials(self.session, self.known, action);
         execution.save_links(self.session, self.known, saves_certificates);
     }
 }
