@@ -42,3 +42,8 @@ The wait infers what a sender meant from when it called. It misses a stall of up
 A network client's `lift_restriction` chooses the restrictions itself, so it now lifts only the serials that it read after imposing them. That replaced its comparison of kinds, reasons and tags.
 
 The costs: a console that has never shown a restriction needs `--serial` or a `list` first, and in a shared directory a dispatcher who has never seen an identifier uses what another was shown. That keeps two dispatchers' confirmations on one machine working. One table for all let another's `list` replace what a dispatcher had seen, as a tester found.
+
+### Not adopted: removing the wait from the libraries
+
+A library's command without a serial could take a height from before its call. Whatever existed then is older than the call, so it needs no probe, wait or repetition, and K11 and K63 end. That was built, and the clients' tests passed once adapted.
+It changes the messages of every simulated run, though. Of 81 simulator tests, 4 pinned seeds no longer showed their known miss, and seed 9200000019 missed the deadline instead, so it needs those known issues reproduced by other means first. K55 stayed too: one seed still waited 1,038 ms.

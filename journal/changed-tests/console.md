@@ -23,3 +23,4 @@ The command line now [names the serial that it has shown](../serials.md#naming-w
 | `test_a_stop_in_several_areas_takes_one_row` | No warning for the stop that one area lacks | It has one, and comes first. |
 | `test_a_network_shows_the_switch_beyond_a_border` | Compared whole link flags | Compares the switches' bits, since a link now also has one for a permission |
 | `test_shows_the_queue_for_a_block` | Closed the block again before it read the panel | Afterwards, since the panel now names that closure at once |
+| `serves_only_reads_under_allowed_host_names` | A train before a closed block waited for its running holder | It waits for the closure, which outlasts that holder. |

@@ -141,7 +141,10 @@ fn serves_only_reads_under_allowed_host_names() {
     let expected = json!({ "kind": "closure", "id": 9, "serial": "0.0", "owner": 0, "reason": null, "first_block": 2, "block_count": 1, "track": {"state": "held", "block": 2} });
     assert_eq!(state["railway"]["restrictions"], json!([expected]));
     let reason = &observer.fetch_json("/api/trains/1")["chain"][0]["reason"];
-    assert_eq!(reason, &json!({ "kind": "held", "block": 2, "holder": 0 }));
+    assert_eq!(
+        reason,
+        &json!({ "kind": "closed", "block": 2, "restriction": 9 })
+    );
     let cases = [
         ("GET /", "127.0.0.1:9", 200),
         ("GET /", "[::1]:9", 200),
