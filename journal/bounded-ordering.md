@@ -55,8 +55,8 @@ A constant Δ is simpler, and its worst case is shorter: 3Δ instead of 4.25Δ. 
 
 ## What is still missed
 
-**Several orderings in a row.** A new session needs two, and a restarted train three. Liars can make each take the whole schedule, so 6 of 100 seeds with unequal replicas and 2 of 100 with distant sites
-have a wait of 1.0 to 1.6 s. In 0.5.0, 10 of 200 with unequal replicas did, of up to 4 s. On a national network this is a regression, unless `max_hop_ms` fits the links.
+**Several orderings in a row.** A new session needs two, and a restarted train three. Liars can make each take the whole schedule, and outages add to that. So 8 to 9% of about 1,250 new seeds with unequal replicas or distant sites
+have a wait over 1 s, and none of about 625 others. In 0.5.0, 10 of 200 with unequal replicas did, in a sample without networks. On a national network this is a regression, unless `max_hop_ms` fits the links.
 The remedies are to send the first input with the open, or to stop waiting for a replica that has been late for Δ, which makes only the first slow tick expensive.
 
 **The strongest attack on processes.** Beside one replica at 150 ms and devices at 100 ms, the path through ballot 3 has a median of 930 ms, and a longest wait of 1,108 to 1,251 ms.
@@ -71,6 +71,19 @@ The bound has no room for a retransmission there. A constant Δ took 758 to 782 
 | The same beside liars, who withhold their sets or split the ballot | 3Δ + 2, which is 8.2 | 8.4, or more if they split it |
 | A restarted replica first collects answers, catches up and resumes | 2 | 7 |
 
-So a partition beside crashes takes 642 ms. Beside liars, reconnecting and one slow tick together exceed 1 s.
+The longest waits from the end of an outage of 3 s, of the distant replica, a near one or both, in ms:
+
+| Outage | 2 crashed | 6 obstructions | 2 adaptive attacks |
+|---|---|---|---|
+| Pause | 586 | 851 | 1,548 |
+| Partition | 973 | 1,316 | 1,996 |
+| Power loss | 1,320 | 2,383 | 2,509 |
+
+In 0.5.0 the longest was 2,635 ms. Three causes remain:
+
+- Reconnecting and one slow tick together exceed 1 s.
+- A set that was sent while one link was still down is requested only once its tick is overdue. Sending the open ticks again on a peer's return, and keeping a return's reserved tick for 1 s,
+  took the partition's row to 778, 1,099 and 1,471 ms. That is tried, but not in the code, since it has not run with the other tests.
+- A restarted replica fetches each missing set from one peer every second round, and 2 of its 5 sources can be liars. Four ticks took 1.5 s that way.
 
 **Unchanged reports that only 3 correct replicas have** are adopted only when their tick is applied, so they can take 3 slow orderings. Counting them on arrival would cost a second table of all listings.
