@@ -42,7 +42,11 @@ fn create_records(sets: &[Arc<InputSet>]) -> Vec<LogRecord> {
         ReplicaMask::default(),
     );
     let sign_claims = |replica| {
-        [Claim::from_digests(digests), Claim::Votes { ballot: 1, yes, no }].map(|claim| {
+        [
+            Claim::from_digests(digests),
+            Claim::Votes { ballot: 1, yes, no },
+        ]
+        .map(|claim| {
             Arc::new(TickStatement::sign(
                 &create_identity(replica),
                 FIRST_TICK,

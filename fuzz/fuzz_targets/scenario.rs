@@ -33,7 +33,10 @@ fn run_input(data: &[u8]) {
     scenario.count_faulty_devices();
     for first in ReplicaId::all() {
         for second in ReplicaId::all() {
-            let round_trip_ms = scenario.network.get_round_trip_ms(first, second);
+            let round_trip_ms = scenario
+                .network
+                .find_impairment(first, second)
+                .round_trip_ms;
             assert!((0.0..f64::INFINITY).contains(&round_trip_ms));
         }
     }
