@@ -59,6 +59,9 @@ A constant Δ is simpler, and its worst case is shorter: 3Δ instead of 4.25Δ. 
 have a wait over 1 s, and none of about 625 others. In 0.5.0, 10 of 200 with unequal replicas did, in a sample without networks. On a national network this is a regression, unless `max_hop_ms` fits the links.
 The remedies are to send the first input with the open, or to stop waiting for a replica that has been late for Δ, which makes only the first slow tick expensive.
 
+**Searched attacks between equal sites** reach 213 ms, against 106 in 0.5.0. At their onset the open ticks lengthen the interval in one step, which probably is what skews the clocks beyond δ.
+Starting that rule only once a tick has outlasted the fast phase is untried.
+
 **The strongest attack on processes.** Beside one replica at 150 ms and devices at 100 ms, the path through ballot 3 has a median of 930 ms, and a longest wait of 1,108 to 1,251 ms.
 The bound has no room for a retransmission there. A constant Δ took 758 to 782 ms.
 
