@@ -2,6 +2,7 @@
 
 use super::Node;
 use crate::Micros;
+use crate::ranking::ReplicaList;
 use crate::tick::Tick;
 use crate::timing::{MAX_LISTING_LAG, MIN_OUTAGE_DURATION, SILENCE_TIMEOUT};
 use vumara_protocol::{AGREEMENT_QUORUM, PackedInputs, ReplicaId};
@@ -50,8 +51,12 @@ impl Node {
 
     /// If this replica lags, returns from when on its inputs may be in ticks that only its peers have applied.
     fn find_lag_start(&self, now: Micros) -> Option<Micros> {
-        let lag_count =
-            (self.get_peers_applied_tick(now)).saturating_sub(self.ledger.get_applied_tick());
+        // All peers but one must be ahead. They then include 3 correct ones, which list those inputs.
+        let heartbeats = self.peers.iter_heartbeats(now);
+        let mut ticks: ReplicaList<_> = heartbeats.map(|(_, it)| it.applied_tick).collect();
+        ticks.sort_unstable();
+        let peers_tick = self.get_peers_applied_tick(now).min(*ticks.get(1)?);
+        let lag_count = peers_tick.saturating_sub(self.ledger.get_applied_tick());
         (lag_count > (MAX_LISTING_LAG / self.clock.interval).max(1))
             .then(|| now.saturating_sub(self.get_waiting_time(now) + SILENCE_TIMEOUT))
     }
