@@ -12,7 +12,7 @@
 //!   has room. A replica that lags in applying ticks lists none that may be final. Other inputs
 //!   go first: commands, changed reports and requests, each with a share of the set.
 //! - **Saturation:** Over the first 350 ms of a backlog, the tick interval rises to 32 ms, as far as the sets stay
-//!   under 75% of their limit. From then on the hop bound falls over about 2.5 s instead of at once. Both end
+//!   under 75% of their limit. From then on it is 64 ms, and the hop bound falls over about 2.5 s instead of at once. Both end
 //!   within 1 s of the backlog, and when a tick has waited 1 s.
 //! - **Overload:** 1 s of backlog raises an alarm, which lasts 2 s longer. Where reports are shared, only 5 owners
 //!   list a command at once, and a device that reaches 3 replicas can wait over 1 s.
@@ -177,20 +177,20 @@ impl Lister {
         let burst_count = self.window.compute_burst_count(interval);
         self.advance_shedding(now, peers);
         let room = self.window.compute_room(now);
+        // Arrival times are nearly the same on all owners, so their sets end with the same reports.
+        let room_end = room.and_then(|input_count| self.pool.find_admission_end(input_count));
         let budget = SetBudget {
             shedding_end: self.shedding_end,
             is_overloaded: self.is_overloaded(),
             input_count: burst_count.min(self.set_sizes.get_max_input_count()),
             byte_count: self.set_sizes.get_max_byte_count(),
             // Bursts would fill a saturated link's queue faster than the hop bound follows, and split ticks.
-            admission_count: match room {
-                Some(room) if self.is_overloaded() => {
-                    room.min(self.window.compute_mean_count(interval))
-                }
-                Some(room) => room.min(burst_count),
-                None => burst_count,
+            admission_count: match self.is_overloaded() && room.is_some() {
+                true => self.window.compute_mean_count(interval),
+                false => burst_count,
             },
-            admission_end: self.lag_start.unwrap_or(Micros::MAX),
+            admission_end: (room_end.into_iter().chain(self.lag_start).min())
+                .unwrap_or(Micros::MAX),
         };
         let (inputs, weight) = self.pool.take_inputs(tick, budget);
 
