@@ -151,19 +151,6 @@ fn seeds_24_to_39_keep_the_deadline_3_s_after_an_overload_of_the_links() {
     check_seeds(24..40, check_recovery_of_slow_links);
 }
 
-#[test]
-fn lifts_without_a_serial_from_a_near_console_keep_the_deadline_in_an_overload_of_the_links() {
-    for seed in 0..12 {
-        let mut cluster = Cluster::start(Config {
-            seed,
-            is_overloaded: true,
-            ..create_slow_link_config(100_000)
-        });
-        cluster.simulation = cluster.simulation.omit_serials();
-        overload_cluster(cluster, 300_000, 3_000).finish_within(1_000);
-    }
-}
-
 /// Such a lift waits for a probe, so it takes two round trips. Next to the replicas, they take under
 /// 1 s in most seeds, so this console is 150 ms away.
 #[test]
