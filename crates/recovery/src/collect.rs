@@ -261,7 +261,7 @@ pub(super) fn list_data_files(directory: &Path) -> Result<Vec<PathBuf>> {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         !path.is_dir()
             && (Salvage::is_storage_file(&name)
-                || UpgradeFile::NAMES.contains(&&*name)
+                || UpgradeFile::is_upgrade_file(&name)
                 || [ClusterDirectory::CHANGES_FILE, FORK_FILE, LAST_MOVE_FILE].contains(&&*name))
     });
     Ok(paths)

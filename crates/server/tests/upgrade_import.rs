@@ -185,7 +185,7 @@ fn a_complete_record_is_not_imported_again_and_binds_no_other_epoch() {
 #[test]
 fn files_of_an_unknown_format_are_replaced_but_an_unreadable_state_changes_nothing() {
     let (disk, mut record, _, image) = create_disk();
-    record.snapshot = Some(vec![STATE_VERSIONS.end() + 1]);
+    record.original_snapshot = record.snapshot.replace(vec![STATE_VERSIONS.end() + 1]);
     open_installation(&disk, IDENTITY)
         .write_record(&record)
         .unwrap();
@@ -225,6 +225,33 @@ fn a_conversion_writes_no_snapshot_and_has_6_syncs_in_series() {
     disk.lose_power(&mut StdRng::seed_from_u64(0));
     let mut upgrade = import().unwrap().unwrap();
     assert_eq!(upgrade.take_state(&installation), Some(image));
+}
+
+#[test]
+fn a_record_repeats_no_state_unless_an_earlier_release_must_read_it() {
+    for (state_version, expected) in [(*STATE_VERSIONS.end(), false), (5, true)] {
+        let (disk, mut record, _, image) = create_disk();
+        record.certificate.statement.release.state_version = state_version;
+        let installation = open_installation(&disk, IDENTITY);
+        installation.write_record(&record).unwrap();
+        let index = disk.0.lock().names[Path::new("data/upgrade-pending")];
+        let byte_count = disk.0.lock().inodes[index].visible.len();
+        assert_eq!(byte_count > image.bytes.len(), expected);
+        assert_eq!(installation.read_record().unwrap(), Some((record, true)));
+    }
+}
+
+#[test]
+fn a_linked_snapshot_counts_only_if_the_certificate_names_it() {
+    let (disk, record, _, image) = create_disk();
+    let other = SnapshotImage::new(image.checkpoint.batch, vec![0; image.bytes.len()]);
+    save_snapshot(&open_directory(&disk).get_snapshot_store(), &other).unwrap();
+    let installation = open_installation(&disk, IDENTITY);
+    installation.write_record(&record).unwrap();
+    assert_eq!(
+        installation.read_record().unwrap().unwrap().0.snapshot,
+        None
+    );
 }
 
 #[test]

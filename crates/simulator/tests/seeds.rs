@@ -339,9 +339,8 @@ fn network_seed_9000000011_keeps_the_deadline() {
     assert_eq!(run_seed(9_000_000_011).violations, []);
 }
 
-/// A request just misses the last tick before an upgrade. No tick ends for 650 ms, and liars then split the first ones.
+/// A request just misses the last tick before an upgrade, and liars then split the first ones.
 #[test]
-#[should_panic(expected = "check: Deadline")]
 fn network_seed_4900000014_keeps_the_deadline() {
     check_variant_range(4_900_000_014, 0..8);
 }

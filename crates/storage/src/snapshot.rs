@@ -111,7 +111,7 @@ impl SnapshotStore {
 }
 
 /// Zero padding makes the order of names the order of heights.
-fn format_name(height: u64) -> String {
+pub(crate) fn format_name(height: u64) -> String {
     format!("{NAME_PREFIX}{height:020}")
 }
 

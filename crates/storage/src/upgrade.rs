@@ -1,5 +1,5 @@
-//! The record of the last upgrade, which is the only file that two releases both read. Its names
-//! and its trailer must never change.
+//! The record of the last upgrade and its state, which are the only files that two releases both
+//! read. Their names and their trailers must never change.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -7,12 +7,14 @@ use std::sync::Arc;
 use crate::envelope::Volume;
 use crate::error::{IoContext, ReadError};
 use crate::pacer::SyncPacer;
-use crate::{FileSystem, Identity, StorageError};
+use crate::{FileSystem, Identity, StorageError, snapshot};
 
 pub(crate) const PENDING_NAME: &str = "upgrade-pending";
 const COMPLETE_NAME: &str = "upgrade";
 /// The last imported record. It has the certificate of the complete one, and the state.
 const SOURCE_NAME: &str = "upgrade-source";
+/// A second name of the snapshot file at an upgrade, which outlasts the conversion.
+const STATE_NAME: &str = "upgrade-state";
 const ENVELOPE_VERSION: u32 = 1;
 
 /// The content of an [`UpgradeFile`].
@@ -21,6 +23,8 @@ pub struct StoredUpgrade {
     pub bytes: Vec<u8>,
     /// Whether the directory's other files may still be those of the outgoing release.
     pub is_pending: bool,
+    /// Whether it is the complete record, which has only the certificate.
+    pub is_complete: bool,
 }
 
 /// Accesses the record without the directory's lock. One of another identity counts as absent.
@@ -28,7 +32,12 @@ pub struct UpgradeFile(Volume);
 
 impl UpgradeFile {
     /// The names of the files that can hold a record, newest first.
-    pub const NAMES: [&str; 3] = [PENDING_NAME, COMPLETE_NAME, SOURCE_NAME];
+    const NAMES: [&str; 3] = [PENDING_NAME, COMPLETE_NAME, SOURCE_NAME];
+
+    /// Returns whether the file `name` holds a record or its state.
+    pub fn is_upgrade_file(name: &str) -> bool {
+        name == STATE_NAME || Self::NAMES.contains(&name)
+    }
 
     /// Accesses no file.
     pub fn new(file_system: Arc<dyn FileSystem>, directory: &Path, identity: Identity) -> Self {
@@ -44,9 +53,15 @@ impl UpgradeFile {
     /// Returns the newest valid record.
     pub fn read_record(&self) -> Result<Option<StoredUpgrade>, StorageError> {
         for name in Self::NAMES {
-            let is_pending = name == PENDING_NAME;
+            let (is_pending, is_complete) = (name == PENDING_NAME, name == COMPLETE_NAME);
             match self.0.read_envelope(name, self.derive_seed()) {
-                Ok((bytes, _)) => return Ok(Some(StoredUpgrade { bytes, is_pending })),
+                Ok((bytes, _)) => {
+                    return Ok(Some(StoredUpgrade {
+                        bytes,
+                        is_pending,
+                        is_complete,
+                    }));
+                }
                 Err(ReadError::Corrupt(_)) => {}
                 Err(ReadError::Fatal(error)) => return Err(error),
             }
@@ -58,6 +73,29 @@ impl UpgradeFile {
     pub fn salvage_records(&self) -> Vec<Vec<u8>> {
         let read_file = |name| Some(self.0.read_envelope(name, self.derive_seed()).ok()?.0);
         Self::NAMES.into_iter().filter_map(read_file).collect()
+    }
+
+    /// Durably keeps the snapshot file at `height` for [`Self::read_linked_snapshot`], without writing it
+    /// again. Returns `false` if the file is gone, or the file system has no hard links.
+    pub fn link_snapshot(&self, height: u64) -> Result<bool, StorageError> {
+        if self.0.list_names()?.iter().any(|name| name == STATE_NAME) {
+            self.0.remove_file(STATE_NAME)?;
+        }
+        let [source, link] =
+            [&snapshot::format_name(height), STATE_NAME].map(|it| self.0.path.join(it));
+        let is_linked = self.0.file_system.link_file(&source, &link).is_ok();
+        self.0.sync_names()?;
+        Ok(is_linked)
+    }
+
+    /// Returns the content of the linked snapshot, if it is intact and of `height`.
+    pub fn read_linked_snapshot(&self, height: u64) -> Result<Option<Vec<u8>>, StorageError> {
+        let seed = self.0.derive_seed(&snapshot::format_name(height));
+        match self.0.read_envelope(STATE_NAME, seed) {
+            Ok((bytes, _)) => Ok(Some(bytes)),
+            Err(ReadError::Corrupt(_)) => Ok(None),
+            Err(ReadError::Fatal(error)) => Err(error),
+        }
     }
 
     /// Atomically and durably writes a pending record.

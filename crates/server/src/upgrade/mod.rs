@@ -12,10 +12,10 @@
 //! - **Certificate:** No replica signs a later tick. Each syncs the state after the last one, and
 //!   signs it with the program's digest. Five signatures are the certificate, which replicas pass
 //!   on and serve on the device port.
-//! - **Restart:** With the certificate, a replica syncs that state to `data/upgrade-pending`, and
-//!   executes the program. It keeps its process identifier and its device listener. Devices
-//!   reconnect.
-//! - **Conversion:** The new program deletes the snapshots, replaces the log, and keeps that file as
+//! - **Restart:** With the certificate, a replica links that snapshot as `data/upgrade-state`, syncs
+//!   the record `data/upgrade-pending`, and executes the program. A state that it must convert, or cannot
+//!   link, goes into the record. It keeps its process identifier and its device listener. Devices reconnect.
+//! - **Conversion:** The new program deletes the snapshots, replaces the log, and keeps the record as
 //!   `upgrade-source`. It signs nothing until it has finished, and after a crash it starts over. It
 //!   writes the converted snapshot while it runs.
 //!

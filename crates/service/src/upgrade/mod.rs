@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::{Context, Error, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vumara_config::ClusterConfig;
-use vumara_protocol::{Digest, UpgradeCertificate};
+use vumara_protocol::{Digest, SnapshotImage, UpgradeCertificate};
 use vumara_storage::{FileSystem, Identity, StorageError, UpgradeFile};
 
 pub use cluster_release::{ClusterRelease, create_running_statement, fetch_upgrade_report};
@@ -34,6 +34,9 @@ const PROGRAM_VARIABLE: &str = "VUMARA_PROGRAM";
 /// Devices wait meanwhile, so a blocked standard error loses the last lines instead.
 const LOG_FLUSH_TIMEOUT: Duration = Duration::from_millis(50);
 
+/// A release that reads this format of the state, or a later one, also reads a linked snapshot.
+const FIRST_LINKED_STATE_VERSION: u8 = 6;
+
 /// Returns the command that runs a staged program in the role of this process.
 pub type CreateSuccessor = dyn Fn(&Path) -> Command + Send;
 
@@ -44,7 +47,8 @@ pub struct UpgradeRecord {
     pub certificate: UpgradeCertificate,
     /// Whether the replica may have signed a later tick.
     pub is_history_lost: bool,
-    /// The certified state, in the format that the certificate's release names.
+    /// The certified state, in the format that the certificate's release names. The file leaves it out
+    /// if a linked snapshot has it.
     pub snapshot: Option<Vec<u8>>,
     /// That state as it is certified, if `snapshot` is converted. Only a disaster recovery needs it.
     pub original_snapshot: Option<Vec<u8>>,
@@ -155,15 +159,37 @@ impl Installation {
         let Some(stored) = self.file.read_record()? else {
             return Ok(None);
         };
-        let record =
+        let mut record =
             borsh::from_slice(&stored.bytes).context("cannot decode the upgrade record")?;
+        if !stored.is_complete {
+            self.load_linked_state(&mut record)?;
+        }
         Ok(Some((record, stored.is_pending)))
     }
 
     /// Returns every record that can be read, including the last imported one with its state.
     pub fn salvage_records(&self) -> Vec<UpgradeRecord> {
         let records = self.file.salvage_records().into_iter();
-        (records.filter_map(|bytes| borsh::from_slice(&bytes).ok())).collect()
+        let mut records =
+            Vec::from_iter(records.filter_map(|bytes| borsh::from_slice(&bytes).ok()));
+        records
+            .iter_mut()
+            .for_each(|record| _ = self.load_linked_state(record));
+        records
+    }
+
+    /// Gives a `record` without a state that of the linked snapshot, if its certificate names that.
+    fn load_linked_state(&self, record: &mut UpgradeRecord) -> Result<()> {
+        let checkpoint = record.certificate.statement.checkpoint;
+        if record.snapshot.is_none()
+            && let Some(mut bytes) = self.file.read_linked_snapshot(checkpoint.batch.height)?
+        {
+            // A snapshot file begins with the state.
+            bytes.truncate(checkpoint.byte_count as usize);
+            let image = SnapshotImage::new(checkpoint.batch, bytes);
+            record.snapshot = (image.checkpoint == checkpoint).then_some(image.bytes);
+        }
+        Ok(())
     }
 
     /// Opens that of the observer of `log_directory`, which follows `cluster`. The log outlasts an
@@ -195,7 +221,22 @@ impl Installation {
     }
 
     /// Durably writes `record` as pending. Every later start then runs its program.
+    ///
+    /// Devices wait meanwhile, so a state that needs no conversion stays in its synced snapshot file.
     pub fn write_record(&self, record: &UpgradeRecord) -> Result<()> {
+        let statement = &record.certificate.statement;
+        let is_linked = record.snapshot.is_some()
+            && record.original_snapshot.is_none()
+            && statement.release.state_version >= FIRST_LINKED_STATE_VERSION
+            && self.file.link_snapshot(statement.checkpoint.batch.height)?;
+        let record = match is_linked {
+            true => &UpgradeRecord {
+                is_history_lost: record.is_history_lost,
+                batches: record.batches.clone(),
+                ..UpgradeRecord::from_certificate(&record.certificate)
+            },
+            false => record,
+        };
         Ok(self.file.write_pending_record(&borsh::to_vec(record)?)?)
     }
 }

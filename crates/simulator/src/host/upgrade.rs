@@ -21,6 +21,8 @@ const FETCH_INTERVAL_US: Micros = 500 * MILLISECOND;
 const STALL_TIMEOUT_US: Micros = 250 * MILLISECOND;
 /// A connection and the request.
 const FETCH_HOP_COUNT: u64 = 4;
+/// Of the snapshot's second name, the record's content and the record's name.
+const RECORD_SYNC_COUNT: u64 = 3;
 /// The mean time to execute the incoming program and open its files.
 const EXECUTION_START_US: Micros = 60 * MILLISECOND;
 
@@ -91,7 +93,9 @@ impl Process {
         }
         if !is_missing {
             world.check_exported_history(host.replica, &export);
-            thread.write = Some((begin_write(host, world, world.config.snapshot_us)?, export));
+            // The record names the state's snapshot file, so only its syncs take time.
+            let duration_us = RECORD_SYNC_COUNT * world.config.sync_us;
+            thread.write = Some((begin_write(host, world, duration_us)?, export));
         }
         Ok(())
     }

@@ -6,7 +6,7 @@
 //!   1.1 s, and 2 orderings of about 300 ms each follow. On limited disks each takes up to 500 ms.
 //!   In the log: Ticks advance. Usually 2 replicas are faulty, and the device opens a session or
 //!   reaches only 3 replicas.
-//! - **Upgrade.** The state is written 3 times in sequence. In the log: All replicas stop and start.
+//! - **Upgrade.** The last state is written before the next release starts. In the log: All replicas stop and start.
 //! - **Replay.** After a restart of all replicas, most execute the batches since their snapshots
 //!   slowly. In the log: Ticks advance, and the executed heights of all but 2 replicas lag.
 
@@ -301,9 +301,8 @@ fn upgrade_keeps_the_deadline_if_a_snapshot_takes_300_ms() {
     assert_upgrade_keeps_deadline(300 * MILLISECOND);
 }
 
-/// No tick is ordered while each replica writes the last checkpoint, and then the record.
+/// No tick is ordered while each replica writes the last checkpoint.
 #[test]
-#[should_panic(expected = "the deadline is missed")]
 fn upgrade_keeps_the_deadline_if_a_snapshot_takes_500_ms() {
     assert_upgrade_keeps_deadline(500 * MILLISECOND);
 }
