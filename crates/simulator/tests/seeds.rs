@@ -310,7 +310,6 @@ fn seed_40019913_has_time_for_two_orderings_after_an_outage() {
 
 /// A needed replica that is distant or slow returns beside 2 liars.
 #[test]
-#[should_panic(expected = "check: Deadline")]
 fn seed_10003000652_keeps_the_deadline_beside_unequal_replicas() {
     check_variants(10_003_000_652);
 }

@@ -153,9 +153,7 @@ fn open_sessions_after_a_partition(max_hop_ms: u64) {
 }
 
 /// An open and its input take up to 500 ms each, since their syncs wait for the disks' next refills.
-/// About 1 seed in 8 misses the deadline.
 #[test]
-#[should_panic(expected = "the deadline is missed")]
 fn new_sessions_keep_the_deadline_on_limited_disks() {
     assert_deadline_is_kept((0..60).map(open_sessions_on_limited_disks));
 }
