@@ -30,3 +30,5 @@ Each new form permits less than the old one.
 | `cli`: `a_running_train_reopens_a_session_that_the_cluster_has_lost` | All 7 data directories are initialized again, and the train gets a session and `NotRegistered` in the same epoch. | That cluster must now stop. `a_train_stops_a_cluster_that_was_restored_from_old_copies_until_it_is_recovered` asserts the stop, and the same reply after the recovery. `client/tests/probes.rs` still tests a lost session. |
 | `simulator`: `restoring_all_data_directories_from_copies_keeps_one_history` | Expected failure, listed as a known issue | The same schedule and result, listed under the assumptions, since only the stop is possible. `restored_cluster_stops_within_3_s_of_a_certificate_that_it_lacks` asserts that. |
 | Python: `test_connection_subscribes_after_its_first_nonce`, `test_documented_frames` | `kinds` is 5. | It is 13, with the bit for a History. |
+
+`no_trial_and_no_listener_outlives_its_owner` no longer expects an `oom_score_adj` of 1000 for its trial, which is a shell's `sleep`. The program now sets that itself, and `trial_offers_itself_to_the_out_of_memory_killer` checks it on the real one.

@@ -113,9 +113,6 @@ fn no_trial_and_no_listener_outlives_its_owner() {
     });
     let process_id = fs::read_to_string(&file).unwrap();
     let read_file = |name| fs::read_to_string(format!("/proc/{}/{name}", process_id.trim()));
-    wait_until("the kernel would kill the trial first", || {
-        read_file("oom_score_adj").unwrap() == "1000\n"
-    });
     schedule_upgrade(&cluster);
     wait_for_upgrade(&cluster, [0], 1);
     wait_until("the trial has ended", || {
