@@ -3,8 +3,10 @@
 //!
 //! [`InstanceModel`] assumes that a correct replica never signs two sets, two echoes, or two votes
 //! in one ballot. [`RestartModel`] checks that assumption. [`ProgressModel`] checks that liars who stay
-//! active cannot keep an instance undecided.
+//! active cannot keep an instance undecided, and [`DeadlineModel`] that on timely links they
+//! cannot delay its decision beyond the bound.
 
+mod deadline;
 mod instance;
 mod progress;
 mod restart;
@@ -14,6 +16,7 @@ use std::hash::Hash;
 
 use stateright::{Checker, Expectation, HasDiscoveries, Model};
 
+pub use deadline::{DeadlineDefect, DeadlineModel};
 pub use instance::{InstanceDefect, InstanceModel, Owner};
 pub use progress::{Disturbance, ProgressDefect, ProgressModel};
 pub use restart::{DiskFaults, RestartDefect, RestartModel};

@@ -4,12 +4,14 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{Parser, Subcommand};
-use vumara_model_check::{InstanceModel, ProgressModel, RestartModel, check_model};
+use vumara_model_check::{DeadlineModel, InstanceModel, ProgressModel, RestartModel, check_model};
 
 #[derive(Subcommand)]
 enum Check {
     /// The agreement on one set, among 5 correct and 2 Byzantine replicas
     Instance(InstanceModel),
+    /// The time until that agreement decides, while hops meet the assumption
+    Deadline(DeadlineModel),
     /// The ballots of one coordinator, while 2 Byzantine replicas stay active
     Progress(ProgressModel),
     /// What one replica signs across restarts and disk faults
@@ -30,6 +32,7 @@ fn main() -> ExitCode {
     let started_at = Instant::now();
     let result = match arguments.check {
         Check::Instance(model) => check_model(model, arguments.thread_count.into()),
+        Check::Deadline(model) => check_model(model, arguments.thread_count.into()),
         Check::Progress(model) => check_model(model, arguments.thread_count.into()),
         Check::Restart(model) => check_model(model, arguments.thread_count.into()),
     };

@@ -3,10 +3,11 @@
 use std::fmt::Debug;
 use std::hash::Hash;
 
+use clap::ValueEnum;
 use stateright::{Checker, HasDiscoveries, Model};
 use vumara_model_check::{
-    CheckResult, DiskFaults, Disturbance, InstanceDefect, InstanceModel, Owner, ProgressDefect,
-    ProgressModel, RestartDefect, RestartModel, check_model,
+    CheckResult, DeadlineDefect, DeadlineModel, DiskFaults, Disturbance, InstanceDefect,
+    InstanceModel, Owner, ProgressDefect, ProgressModel, RestartDefect, RestartModel, check_model,
 };
 
 const THREAD_COUNT: usize = 2;
@@ -71,6 +72,8 @@ fn each_defect_of_agreement_is_found() {
         (SetNotLogged, 2, Owner::Faulty, DURABILITY),
         (VoteBeforeSync, 2, Owner::Correct, AGREEMENT),
         (EchoAfterRestart, 2, Owner::Faulty, UNIQUENESS),
+        (EchoAfterAbsence, 2, Owner::Faulty, AGREEMENT),
+        (PendingAsAbsent, 2, Owner::Correct, AGREEMENT),
     ] {
         let defect = Some(defect);
         assert_violated(
@@ -80,6 +83,26 @@ fn each_defect_of_agreement_is_found() {
                 defect,
             },
             expected,
+        );
+    }
+}
+
+#[test]
+fn liars_cannot_delay_a_decision_beyond_the_bound() {
+    let (has_skew, defect) = (false, None);
+    assert_passed(check_model(
+        DeadlineModel { has_skew, defect },
+        THREAD_COUNT,
+    ));
+}
+
+#[test]
+fn each_defect_of_the_schedule_is_found() {
+    for defect in DeadlineDefect::value_variants() {
+        let (has_skew, defect) = (false, Some(*defect));
+        assert_violated(
+            DeadlineModel { has_skew, defect },
+            "all decide within the bound",
         );
     }
 }

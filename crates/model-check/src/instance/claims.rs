@@ -3,7 +3,7 @@
 //! A defect that lowers a quorum adds one signer to every count that is not zero.
 
 use vumara_consensus::agreement::{Decision, Instance, proposes_inclusion};
-use vumara_protocol::{Ballot, Claim, Digest, REPLICA_COUNT, ReplicaId, ReplicaMask};
+use vumara_protocol::{Ballot, Claim, Digest, EchoEntry, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
 use super::{CORRECT_COUNT, Echo, InstanceDefect, InstanceModel, Owner, State};
 
@@ -67,6 +67,12 @@ impl InstanceModel {
         {
             signers.insert(extra);
         }
+        let entry = match self.has_defect(InstanceDefect::PendingAsAbsent) {
+            true => EchoEntry::Absent,
+            false => EchoEntry::Pending,
+        };
+        let claim = Claim::Echo([entry; REPLICA_COUNT]);
+        ReplicaId::all().for_each(|signer| instance.record_claim(signer, &claim));
         record_echoes(instance, signers.union(FAULTY), echo);
     }
 

@@ -46,6 +46,10 @@ pub enum InstanceDefect {
     VoteBeforeSync,
     /// A restarted replica echoes instead of abstaining.
     EchoAfterRestart,
+    /// A replica echoes a set that it has called absent.
+    EchoAfterAbsence,
+    /// A pending entry counts as an absent one.
+    PendingAsAbsent,
 }
 
 /// The bounds of a check of one instance.
@@ -62,7 +66,7 @@ pub struct InstanceModel {
     pub defect: Option<InstanceDefect>,
 }
 
-/// What an echo says.
+/// What an echo binds its signer to. Every replica may also have left the owner pending before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Echo {
     Absent,
@@ -131,6 +135,9 @@ impl InstanceModel {
             }
             let may_echo = match replica.has_restarted {
                 true => self.has_defect(InstanceDefect::EchoAfterRestart),
+                false if self.has_defect(InstanceDefect::EchoAfterAbsence) => {
+                    replica.echoes[1..] == [false; 2]
+                }
                 false => replica.echoes == [false; 3],
             };
             if may_echo && !replica.is_owner {
