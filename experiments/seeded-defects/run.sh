@@ -2,7 +2,7 @@
 # Applies each patch in this directory to a temporary copy of the source, and runs the simulator on
 # it. Fails unless the check that the patch names fails in at least one seed. The check `search`
 # runs one climb of the searching adversary for every 20 seeds instead. Seeds start at 0, or at the
-# patch's `First seed`.
+# patch's `First seed`. A patch that names a `Test` of the simulator's schedules must make that fail.
 #
 # Usage: run.sh [SEED_COUNT [PATCH...]]
 #
@@ -29,13 +29,27 @@ run_seed() {
 }
 export -f run_seed
 
+run_cargo() {
+    RUSTFLAGS=-Awarnings CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16 \
+        cargo "$1" --quiet --release --manifest-path "$copy/Cargo.toml" --target-dir "$build_directory" "${@:2}"
+}
+
 missed_count=0
 for patch_file in "${patch_files[@]}"; do
     check=$(sed -n 's/^Check: //p' "$patch_file")
+    test_name=$(sed -n 's/^Test: //p' "$patch_file")
     patch --quiet --strip=1 --directory="$copy" <"$patch_file"
-    RUSTFLAGS=-Awarnings CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16 \
-        cargo build --quiet --release --package vumara-harness \
-        --manifest-path "$copy/Cargo.toml" --target-dir "$build_directory"
+    if [ -n "$test_name" ]; then
+        arguments=(--package vumara-simulator --test schedules)
+        run_cargo test "${arguments[@]}" --no-run
+        result=found
+        ! run_cargo test "${arguments[@]}" -- --exact "$test_name" &>/dev/null || result=missed
+        [ "$result" = found ] || missed_count=$((missed_count + 1))
+        patch --quiet --strip=1 --directory="$copy" --reverse <"$patch_file"
+        echo "$(basename "$patch_file" .patch): test=$test_name result=$result"
+        continue
+    fi
+    run_cargo build --package vumara-harness
     run_count=$seed_count
     [ "$check" != search ] || run_count=$(((seed_count + 19) / 20))
     start_seed=$(sed -n 's/^First seed: //p' "$patch_file")

@@ -21,6 +21,8 @@
 //! - `adaptive`: The combination of these moves and false heartbeats with the longest known wait (the
 //!   default). Its variants attack progress beside a slow, distant or absent correct replica: `ballots`,
 //!   `exclusions`, `abstentions`, `rotation`, `distance` and `returns` (see [`peer::Obstruction`]).
+//!   The other variants each attack one timing rule of a tick: `censorship`, and the names of [`peer::SCRIPTS`],
+//!   of which `split` causes the longest wait beside a distant replica.
 //! - `wrong_replies`: Withholds its echoes and votes, and reports false results. It answers falsely
 //!   at once, identically on all colluders (`contents`, the default), and so orders every controller
 //!   to throw its switches. It answers truly with

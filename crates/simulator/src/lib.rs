@@ -92,6 +92,7 @@ mod railway;
 mod report;
 mod schedule;
 mod script;
+mod script_search;
 mod search;
 mod simulation;
 mod switches;
@@ -111,6 +112,7 @@ pub use schedule::{
     FIRST_SWITCH_SEED, FIRST_UNEQUAL_SEED, FIRST_UPGRADE_SEED, MIN_FAULTY_TICK_COUNT, run_seed,
     run_seed_variant,
 };
+pub use script_search::{AttackResult, Placement};
 pub use search::{Attack, Outcome, Profile, climb_strategies};
 pub use simulation::Simulation;
 pub use switches::SwitchConfig;

@@ -14,6 +14,7 @@ pub(super) struct Knowledge {
     pub tick: u64,
     pub final_height: u64,
     pub hop_bound: Micros,
+    pub max_hop: Micros,
     /// By peer, as the node measures it.
     pub round_trips: [Micros; REPLICA_COUNT],
     next_status_at: Micros,
@@ -30,6 +31,7 @@ impl Knowledge {
             tick: 0,
             final_height: 0,
             hop_bound: 0,
+            max_hop: 0,
             round_trips: [0; REPLICA_COUNT],
             next_status_at: 0,
         }
@@ -44,6 +46,7 @@ impl Knowledge {
             let status = node.get_status(now);
             self.tick = self.tick.max(status.tick);
             (self.final_height, self.hop_bound) = (status.final_height, status.hop_bound_us);
+            self.max_hop = status.max_hop_us;
             self.round_trips = std::array::from_fn(|index| status.peers[index].round_trip_us);
         }
     }

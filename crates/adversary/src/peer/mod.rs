@@ -1,5 +1,6 @@
 //! Behaviours that sit between a correct [`Node`] and its peer links.
 
+mod censorship;
 mod context;
 mod false_upgrades;
 mod flood;
@@ -8,10 +9,13 @@ mod lying_state_transfer;
 mod obstruction;
 mod padding;
 mod presets;
+pub mod script;
+mod scripted_attack;
 mod set_contents;
 mod slow_snapshot;
 mod strategy;
 mod tick_attack;
+mod timed_attacks;
 mod withheld_votes;
 
 use std::collections::BTreeMap;
@@ -34,8 +38,10 @@ pub use lying_state_transfer::Lie;
 pub use obstruction::Obstruction;
 pub use padding::Padding;
 pub use presets::{Lateness, SetFault};
+pub use script::Script;
 pub use set_contents::SetContents;
 pub use strategy::{Delivery, HeartbeatLies, OtherSets, Strategy, VoteMove};
+pub use timed_attacks::{SCRIPTS, list_timed_attacks};
 
 const MILLISECOND: Micros = 1_000;
 
@@ -52,6 +58,10 @@ pub enum PeerFault {
     FalseInputSets(Option<SetFault>),
     /// Any combination of the moves of the 4 kinds above.
     Adaptive(Strategy),
+    /// Any messages at any times, against the timing rules of a tick.
+    Script(Script),
+    /// Excludes the owners that list an input, beside a distant correct replica.
+    Censorship,
     /// Attacks on progress, beside a correct replica that is slow, distant or absent.
     Obstruction(Option<Obstruction>),
     /// The peer side of `wrong_replies`: no votes, and the colluders' common false results.
@@ -117,6 +127,8 @@ impl Adversary {
                 Box::new(TickAttack::new(presets::list_false_strategies(variant)))
             }
             PeerFault::Adaptive(strategy) => Box::new(TickAttack::new(vec![strategy])),
+            PeerFault::Script(script) => Box::new(scripted_attack::ScriptedAttack::new(script)),
+            PeerFault::Censorship => Box::<censorship::Censor>::default(),
             PeerFault::Obstruction(variant) => Box::new(obstruction::Obstructor::new(variant)),
             PeerFault::FalseStatements(variant) => Box::new(false_upgrades::FalseUpgrades(variant)),
             PeerFault::Padding(padding) => Box::new(padding),

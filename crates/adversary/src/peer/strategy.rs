@@ -101,6 +101,21 @@ impl HeartbeatLies {
         tick_interval_us: None,
         hop_bound_us: None,
     };
+
+    pub(super) fn mutate(&mut self, random: &mut impl RngExt) {
+        let index = random.random_range(0..4);
+        self.draw_field(random, index);
+    }
+
+    fn draw_field(&mut self, random: &mut impl RngExt, index: i32) {
+        const EXTREMES: [Option<u32>; 3] = [None, Some(0), Some(u32::MAX)];
+        match index {
+            0 => self.clock_offset_ticks = select_option(random, &[0, 1, -1, 4, -4, 200, -200]),
+            1 => self.round_trip_percent = select_option(random, &[10, 100, 200, 1_000, 60_000]),
+            2 => self.tick_interval_us = select_option(random, &EXTREMES),
+            _ => self.hop_bound_us = select_option(random, &EXTREMES),
+        }
+    }
 }
 
 /// What the colluders do in a tick that starts at T, with the hop bound Δ.
@@ -131,7 +146,7 @@ pub struct Strategy {
     pub heartbeats: HeartbeatLies,
 }
 
-fn select_option<T: Copy>(random: &mut impl RngExt, options: &[T]) -> T {
+pub(super) fn select_option<T: Copy>(random: &mut impl RngExt, options: &[T]) -> T {
     *options.choose(random).expect("options is not empty")
 }
 
@@ -186,8 +201,6 @@ impl Strategy {
 
     fn mutate_parameter(&mut self, random: &mut impl RngExt) {
         use {OtherSets as O, SetContents as C, VoteMove as V};
-        const EXTREMES: [Option<u32>; 3] = [None, Some(0), Some(u32::MAX)];
-        let lies = &mut self.heartbeats;
         match random.random_range(0..20) {
             0 => self.period_ticks = select_option(random, &[1, 1, 2, 3, 7, 16, 64]),
             1 => {
@@ -215,11 +228,9 @@ impl Strategy {
                 self.vote_move = select_option(random, &options);
             }
             12..15 => self.votes.mutate(random, 150),
-            15 => lies.clock_offset_ticks = select_option(random, &[0, 1, -1, 4, -4, 200, -200]),
-            16 => lies.round_trip_percent = select_option(random, &[10, 100, 200, 1_000, 60_000]),
-            17 => lies.tick_interval_us = select_option(random, &EXTREMES),
+            index @ 15..18 => self.heartbeats.draw_field(random, index - 15),
             18 => self.swaps_echoes ^= true,
-            _ => lies.hop_bound_us = select_option(random, &EXTREMES),
+            _ => self.heartbeats.draw_field(random, 3),
         }
     }
 }

@@ -16,7 +16,7 @@ use vumara_protocol::{
 
 use super::context::{Behaviour, Context};
 use super::knowledge::Knowledge;
-use super::{Delivery, OtherSets, Strategy, VoteMove};
+use super::{Delivery, HeartbeatLies, OtherSets, Strategy, VoteMove};
 
 /// Just after the echo deadline, in percent of the hop bound.
 const LATE_SET_PERCENT: u16 = 130;
@@ -265,22 +265,34 @@ impl TickAttack {
 
     fn falsify_heartbeat(&self, context: &Context<'_>, peer: ReplicaId, heartbeat: &mut Heartbeat) {
         let strategy = self.get_strategy(context.knowledge.tick);
-        let lies = strategy.heartbeats;
         let is_selected = select_recipients(context, strategy.set).contains(peer);
-        let offset = i64::from(lies.clock_offset_ticks) * if is_selected { 1 } else { -1 };
+        (strategy.heartbeats).falsify_heartbeat(context.knowledge, peer, is_selected, heartbeat);
+    }
+}
+
+impl HeartbeatLies {
+    /// Alters a heartbeat for `peer`, whose clock offset is added if it `is_selected`.
+    pub(super) fn falsify_heartbeat(
+        self,
+        knowledge: &Knowledge,
+        peer: ReplicaId,
+        is_selected: bool,
+        heartbeat: &mut Heartbeat,
+    ) {
+        let offset = i64::from(self.clock_offset_ticks) * if is_selected { 1 } else { -1 };
         heartbeat.clock_position = heartbeat.clock_position.saturating_add_signed(offset << 20);
         if heartbeat.returned_at != 0 {
-            let round_trip = context.knowledge.round_trips[peer.index()];
+            let round_trip = knowledge.round_trips[peer.index()];
             heartbeat.returned_at = (heartbeat.returned_at.saturating_add(round_trip))
-                .saturating_sub(scale_duration(round_trip, lies.round_trip_percent))
+                .saturating_sub(scale_duration(round_trip, self.round_trip_percent))
                 .max(1);
         }
-        if let Some(interval_us) = lies.tick_interval_us {
+        if let Some(interval_us) = self.tick_interval_us {
             heartbeat.needed_interval_ms = (interval_us / 1_000).try_into().unwrap_or(u8::MAX);
         }
-        heartbeat.tick_interval_us = lies.tick_interval_us.unwrap_or(heartbeat.tick_interval_us);
-        heartbeat.hop_bound_us = lies.hop_bound_us.unwrap_or(heartbeat.hop_bound_us);
-        heartbeat.applied_bound_us = lies.hop_bound_us.unwrap_or(heartbeat.applied_bound_us);
+        heartbeat.tick_interval_us = self.tick_interval_us.unwrap_or(heartbeat.tick_interval_us);
+        heartbeat.hop_bound_us = self.hop_bound_us.unwrap_or(heartbeat.hop_bound_us);
+        heartbeat.applied_bound_us = self.hop_bound_us.unwrap_or(heartbeat.applied_bound_us);
     }
 }
 

@@ -3,7 +3,7 @@
 use anyhow::{Result, bail};
 use vumara_adversary::peer::{
     DEFAULT_FLOOD_BYTES_PER_S, FloodFault, Lateness, Lie, Obstruction, PeerFault, SetFault,
-    Strategy,
+    Strategy, list_timed_attacks,
 };
 use vumara_adversary::{Defect, DeviceFault, ReplyFault, StatementFault, parse_variant};
 
@@ -32,10 +32,11 @@ impl Fault {
                 name,
             )?)),
             FaultKind::Adaptive => {
-                Behaviour::Peer(match parse_variant(Obstruction::VARIANTS, name)? {
-                    None => PeerFault::Adaptive(Strategy::BEST_KNOWN),
-                    variant => PeerFault::Obstruction(variant),
-                })
+                let obstructions = (Obstruction::VARIANTS.iter())
+                    .map(|(name, variant)| (*name, PeerFault::Obstruction(Some(*variant))));
+                let variants = Vec::from_iter(obstructions.chain(list_timed_attacks()));
+                let default = PeerFault::Adaptive(Strategy::BEST_KNOWN);
+                Behaviour::Peer(parse_variant(&variants, name)?.unwrap_or(default))
             }
             FaultKind::LyingStateTransfer => Behaviour::Peer(PeerFault::LyingStateTransfer(
                 parse_variant(Lie::VARIANTS, name)?,

@@ -79,7 +79,12 @@ impl Behaviour {
                 Effect::LyingStateTransfer
             }
             Self::Peer(PeerFault::Flood { .. }) => Effect::Flood,
-            Self::Peer(PeerFault::Adaptive(_) | PeerFault::Obstruction(_)) => Effect::Adaptive,
+            Self::Peer(
+                PeerFault::Adaptive(_)
+                | PeerFault::Obstruction(_)
+                | PeerFault::Script(_)
+                | PeerFault::Censorship,
+            ) => Effect::Adaptive,
             Self::Replies(fault) if fault.has_true_answers() => Effect::FalseNotifications,
             Self::Replies(_) => Effect::WrongReplies,
         }
