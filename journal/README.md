@@ -16,6 +16,8 @@ Each entry records one design decision: the problem, the options tried, their nu
 
 - [parallel-sets](parallel-sets.md): why every replica proposes a set, and there is no leader.
 - [bounded-ordering](bounded-ordering.md): why the deadlines follow from one setting, and what that costs.
+- [review-of-bounded-ordering](review-of-bounded-ordering.md): a second reader's counterexamples, and their fate.
+- [ordering-rivals](ordering-rivals.md): the fast phase against constant timeouts, on processes.
 - [listing-window](listing-window.md): why only a queue limits the inputs in flight, and the pause of an upgrade.
 - [progress](progress.md): keeping ordering live beside liars and unequal replicas, and everything that a peer can move.
 - [deadline-after-outages](deadline-after-outages.md): why inputs waited after an outage, and which restored tests failed.

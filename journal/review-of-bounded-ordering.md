@@ -24,6 +24,7 @@ outside the agreement that read a liar's claims. The prototype had met its targe
 | **A halt beyond Δ.** Liars reset the rising timeout with one good tick, in which the victim is not listed. | Reading | Fixed: it takes 64 good ticks. At a round trip of 600 ms, 6 attacks of 50 s caused at most 22.7 s |
 | **Δ = 140 ms** was tried, to gain margin at a round trip of 150 ms. | 3,260 ms at one of 300 ms | Δ is 155 ms |
 | **A device that reaches only A, D and E** needed two orderings, because others adopted its input when the tick was applied. | 2,241 ms | **Partly fixed.** Requests are adopted on arrival: 1,073 ms. Unchanged reports take 2,046 ms. |
+| **Two distant replicas,** and slow exclusions after a pause. The cause was not isolated. | 1,111 ms | **Open** |
 | **No margin.** A split ballot uses the whole schedule, so one retransmission on E's link exceeds the deadline. | 1,108 to 1,251 ms on processes, with 0.1% loss | **Open** |
 
 ## What is still assumed
@@ -33,6 +34,9 @@ outside the agreement that read a liar's claims. The prototype had met its targe
 - The model restates the conditions of each vote, and takes only the deadlines, quorums and evidence from the production code. It covers one set of one tick, and assumes 3d + σ ≤ 2Δ for fetching it.
 - The rules for outages and abstentions have no model, only the simulator's tests and seeds.
 - Padded sets and the shared reports of large railways were only read. The bound does not count the bytes of either.
+
+The search ran on earlier versions: 9 climbs of 120 steps on three networks, and 13 of 40 beside one distant replica. Five of those 13 exceeded 1.1 s.
+Two were the false lag and one the false clocks. Two, with claimed restarts and abstentions, gave up to 1,292 ms, and 949 on the next version with a longer start-up. Their cause is unknown.
 
 ## What would give the margin
 
