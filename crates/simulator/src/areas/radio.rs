@@ -70,3 +70,41 @@ impl Railway {
         arrived
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Effect, MILLISECOND, Random};
+    use rand::SeedableRng;
+
+    /// Runs new trains for 15 s, with a round trip of 300 ms.
+    fn count_movements(request_period_ms: u64) -> u64 {
+        let link = LinkProfile {
+            rate_bit_s: 10_000_000,
+            round_trip_ms: 300,
+            loss_percent: 0.0,
+            ..LinkProfile::METRO
+        };
+        let radio = Radio {
+            link,
+            request_period_us: request_period_ms * MILLISECOND,
+            deadline_us: 8 * SECOND,
+        };
+        let mut railway = Railway::start(0, 2, None, None, Random::seed_from_u64(0));
+        railway.radios = Some((radio, DeviceLinks::new(0, link, railway.trains.len())));
+        railway.run_for(15 * SECOND);
+        railway.report.get_effect_count(Effect::TrainMovement)
+    }
+
+    #[test]
+    fn new_train_moves_if_its_period_is_longer_than_its_wait() {
+        assert!(count_movements(1_000) > 0);
+    }
+
+    /// Each answer is to a superseded registration, and so is not adopted, although that was equal.
+    #[test]
+    #[should_panic(expected = "no train moves")]
+    fn new_train_moves_if_its_period_is_shorter_than_its_wait() {
+        assert!(count_movements(200) > 0, "no train moves");
+    }
+}
