@@ -52,6 +52,8 @@ pub struct Config {
     pub execution_us: Micros,
     /// The mean duration of writing and syncing one snapshot.
     pub snapshot_us: Micros,
+    /// Whether an upgrade's record holds the state, as after a conversion or from 0.5.0. It then takes as long to write.
+    pub copies_upgrade_state: bool,
     /// Blocks that no train reaches. Their sensors send [`crate::Fault::Load`].
     pub spare_block_count: u32,
     /// Makes them resend after this long and ignore receipts, like the gateways of earlier releases.
@@ -92,6 +94,7 @@ impl Default for Config {
             spare_block_count: 0,
             load_resend_timeout_us: None,
             load_priority_percent: 0,
+            copies_upgrade_state: false,
             switches: None,
         }
     }
@@ -144,6 +147,7 @@ impl Config {
             },
             load_resend_timeout_us: None,
             load_priority_percent: 0,
+            copies_upgrade_state: false,
             switches: None,
             faulty: (ReplicaId::all().sample(random, faulty_count).into_iter()).collect(),
         }

@@ -93,8 +93,10 @@ impl Process {
         }
         if !is_missing {
             world.check_exported_history(host.replica, &export);
-            // The record names the state's snapshot file, so only its syncs take time.
-            let duration_us = RECORD_SYNC_COUNT * world.config.sync_us;
+            let duration_us = match world.config.copies_upgrade_state {
+                true => world.config.snapshot_us,
+                false => RECORD_SYNC_COUNT * world.config.sync_us,
+            };
             thread.write = Some((begin_write(host, world, duration_us)?, export));
         }
         Ok(())

@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use vumara_authority::{Command, RestrictionId};
-use vumara_simulator::{Config, Fault, MILLISECOND, SECOND, Topology};
+use vumara_simulator::{Config, Fault, MILLISECOND, SECOND, Topology, Waits};
 
 /// A railway of 4,000 trains and 60,000 sensors.
 const NATIONAL_REPORTS_PER_S: u64 = 32_000;
@@ -48,7 +48,7 @@ fn run_overload(config: Config, reports_per_s: u64, recovery_ms: u64) -> Cluster
 }
 
 #[track_caller]
-fn overload_cluster(mut cluster: Cluster, reports_per_s: u64, recovery_ms: u64) -> Cluster {
+fn measure_overload(cluster: &mut Cluster, reports_per_s: u64, recovery_ms: u64) -> Waits {
     cluster
         .simulation
         .begin_fault(Fault::Load { reports_per_s });
@@ -62,12 +62,18 @@ fn overload_cluster(mut cluster: Cluster, reports_per_s: u64, recovery_ms: u64) 
     let waits = cluster.simulation.take_waits();
     println!("{waits:?}");
     assert!(
-        waits.request_us < SECOND,
-        "the deadline is missed during the overload: {waits:?}"
-    );
-    assert!(
         waits.report_us > 1_500 * MILLISECOND,
         "the load is no overload: {waits:?}"
+    );
+    waits
+}
+
+#[track_caller]
+fn overload_cluster(mut cluster: Cluster, reports_per_s: u64, recovery_ms: u64) -> Cluster {
+    let waits = measure_overload(&mut cluster, reports_per_s, recovery_ms);
+    assert!(
+        waits.request_us < SECOND,
+        "the deadline is missed during the overload: {waits:?}"
     );
     cluster.run_for_ms(1_000);
     cluster
@@ -149,6 +155,46 @@ fn seeds_8_to_23_keep_the_deadline_3_s_after_an_overload_of_the_links() {
 #[test]
 fn seeds_24_to_39_keep_the_deadline_3_s_after_an_overload_of_the_links() {
     check_seeds(24..40, check_recovery_of_slow_links);
+}
+
+fn start_with_lifts_without_serials(seed: u64) -> Cluster {
+    let mut cluster = Cluster::start(Config {
+        seed,
+        is_overloaded: true,
+        ..create_slow_link_config(100_000)
+    });
+    cluster.simulation = cluster.simulation.omit_serials();
+    cluster
+}
+
+/// Version 0.5.0 kept it in these seeds.
+#[test]
+#[should_panic(expected = "the deadline is missed during the overload")]
+fn lifts_without_a_serial_from_a_near_console_keep_the_deadline_in_an_overload_of_the_links() {
+    for seed in 0..12 {
+        let cluster = start_with_lifts_without_serials(seed);
+        overload_cluster(cluster, 300_000, 3_000).finish_within(1_000);
+    }
+}
+
+#[test]
+fn one_of_12_seeds_delays_near_lifts_by_up_to_1_200_ms_in_an_overload_of_the_links() {
+    let mut late_seeds = Vec::new();
+    for seed in 0..12 {
+        let mut cluster = start_with_lifts_without_serials(seed);
+        let wait_us = measure_overload(&mut cluster, 300_000, 3_000).request_us;
+        assert!(
+            wait_us <= 1_200 * MILLISECOND,
+            "seed={seed} wait_us={wait_us}"
+        );
+        if wait_us < SECOND {
+            cluster.run_for_ms(1_000);
+            cluster.finish_within(1_000);
+        } else {
+            late_seeds.push(seed);
+        }
+    }
+    assert!(late_seeds.len() <= 1, "late_seeds={late_seeds:?}");
 }
 
 /// Such a lift waits for a probe, so it takes two round trips. Next to the replicas, they take under

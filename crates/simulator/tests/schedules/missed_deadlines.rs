@@ -296,18 +296,26 @@ fn device_keeps_the_deadline_while_one_of_its_3_replicas_has_an_unpublished_key(
 
 #[test]
 fn upgrade_keeps_the_deadline_if_a_snapshot_takes_300_ms() {
-    assert_upgrade_keeps_deadline(300 * MILLISECOND);
+    assert_upgrade_keeps_deadline(300 * MILLISECOND, true);
 }
 
 /// No tick is ordered while each replica writes the last checkpoint.
 #[test]
 fn upgrade_keeps_the_deadline_if_a_snapshot_takes_500_ms() {
-    assert_upgrade_keeps_deadline(500 * MILLISECOND);
+    assert_upgrade_keeps_deadline(500 * MILLISECOND, false);
 }
 
-fn assert_upgrade_keeps_deadline(snapshot_us: u64) {
+/// It then writes that state again, in the record.
+#[test]
+#[should_panic(expected = "the deadline is missed")]
+fn converting_upgrade_keeps_the_deadline_if_a_snapshot_takes_500_ms() {
+    assert_upgrade_keeps_deadline(500 * MILLISECOND, true);
+}
+
+fn assert_upgrade_keeps_deadline(snapshot_us: u64, copies_upgrade_state: bool) {
     let mut cluster = Cluster::start_scripted(Config {
         snapshot_us,
+        copies_upgrade_state,
         ..create_site_config(20, &[])
     });
     cluster.simulation.start_upgrade();
