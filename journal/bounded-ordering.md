@@ -59,6 +59,9 @@ A constant Δ is simpler, and its worst case is shorter: 3Δ instead of 4.25Δ. 
 have a wait over 1 s, and none of about 625 others. In 0.5.0, 10 of 200 with unequal replicas did, in a sample without networks. On a national network this is a regression, unless `max_hop_ms` fits the links.
 The remedies are to send the first input with the open, or to stop waiting for a replica that has been late for Δ, which makes only the first slow tick expensive.
 
+**High load on processes.** In 2 runs on a contended machine, a pause of 2 replicas at 32x gave waits of 13 and 15 s, and a quarter of a core beside 2 liars 1.8 and 1.9 s. In 0.5.0, on a quiet one, those were 344 and 598 ms.
+The cause is not traced. One suspect is that early adoption decodes every set again while ticks are slow.
+
 **Searched attacks between equal sites** reach 213 ms, against 106 in 0.5.0. At their onset the open ticks lengthen the interval in one step, which probably is what skews the clocks beyond δ.
 Starting that rule only once a tick has outlasted the fast phase is untried.
 

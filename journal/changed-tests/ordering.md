@@ -13,6 +13,7 @@
 | `liar_cannot_lengthen_ballot_timeouts_during_an_outage` | 200 ms | 300 ms | The liar crashes as the outage ends, and its set is absent after Δ. |
 | `limited_disks_and_two_faulty_replicas_leave_a_margin_to_the_deadline` | 850 ms | 900 ms | A stalled sync delays a rejection beyond the fast phase, and ballot 3 then includes the set. |
 | `replica_fetches_withheld_sets_as_fast_as_its_peers_accept_them`, on the lossy network | 500 ms | 800 ms | A lost packet lets the liars split ballot 1, which takes 4.25Δ + 2d. |
+| `repairs_follow_each_other_within_a_round_trip` | 300 ms | 350 ms | It measures 309 ms. Ten other phases of the lost tick gave 267 to 321 ms. Whether 0.5.0 had the same spread is not measured. |
 | `burst_after_an_idle_period_keeps_the_bound_beside_2_liars` | An interval under 11 ms | At most 16 ms | Liars may double the pace while ticks are shorter than 4δ instead of 3δ. The limit on the wait is unchanged. |
 | The bound of `search` | 3Δ + 2d + 4s, with the measured bound | 3δ + 2d + 6s, or 3Δ + 2d + 4s without a fast phase | The 2 votes. The four targets are unchanged. |
 

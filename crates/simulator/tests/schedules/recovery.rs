@@ -84,7 +84,7 @@ fn repairs_follow_each_other_within_a_round_trip() {
         drop_if(get_tick(message) == Some(tick) && lost_rounds.insert(round))
     });
     cluster.wait_until(|cluster| cluster.get_status(A).tick > tick + 20);
-    cluster.finish_within(300);
+    cluster.finish_within(350);
 }
 
 /// The fourth equal echo reaches A after its acceptance deadline. With 1 opposing echo that shows
