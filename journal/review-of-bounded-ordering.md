@@ -35,8 +35,9 @@ outside the agreement that read a liar's claims. The prototype had met its targe
 - The rules for outages and abstentions have no model, only the simulator's tests and seeds.
 - Padded sets and the shared reports of large railways were only read. The bound does not count the bytes of either.
 
-The search ran on earlier versions: 9 climbs of 120 steps on three networks, and 13 of 40 beside one distant replica. Five of those 13 exceeded 1.1 s.
-Two were the false lag and one the false clocks. Two, with claimed restarts and abstentions, gave up to 1,292 ms, and 949 on the next version with a longer start-up. Their cause is unknown.
+**The search still exceeds the formula.** On the final code, beside one distant replica and without loss, 6 of 13 climbs of 40 steps exceed 1 s: 1,023, 1,049, 1,137, 1,143, 1,182 and 1,245 ms.
+None violates a safety check. Reduced to their needed moves on a slightly earlier version, three of those scripts all state false clocks, and two also claim restarts and abstain from later ticks.
+Their waits depend on the seed, and the cause is not isolated. The suspects are the skew, and the rules that skip a returned replica's ticks.
 
 ## What would give the margin
 
