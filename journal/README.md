@@ -19,6 +19,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [review-of-bounded-ordering](review-of-bounded-ordering.md): a second reader's counterexamples, and their fate.
 - [ordering-rivals](ordering-rivals.md): the fast phase against constant timeouts, on processes.
 - [listing-window](listing-window.md): why only a queue limits the inputs in flight, and the pause of an upgrade.
+- [deadline-phases](deadline-phases.md): where the time goes beside a distant replica, and each change's gain.
 - [progress](progress.md): keeping ordering live beside liars and unequal replicas, and everything that a peer can move.
 - [deadline-after-outages](deadline-after-outages.md): why inputs waited after an outage, and which restored tests failed.
 - [ordering-candidate-a](ordering-candidate-a.md): the leader-based design that lost to parallel sets.
