@@ -1,6 +1,6 @@
 # The tests that changed since 0.5.0
 
-Each list is by the author of the changes. This page is a check by a model that wrote none of them. It read every removed or changed test line from 0053cc90 to 5277a43f, and ran doubtful simulator tests in their old form or with other seeds.
+Each list is by the author of the changes. This page is a check by a model that wrote none of them. It read every removed or changed test line from 0053cc90 to 16ea7e81, and ran doubtful simulator tests in their old form or with other seeds.
 
 | List | Subject |
 |---|---|
@@ -16,23 +16,24 @@ Each list is by the author of the changes. This page is a check by a model that 
 
 | Finding | Evidence | State |
 |---|---|---|
-| **K39 was removed, but only its test's seed passed.** | With seeds 0 to 7, `liars_that_abstain_keep_the_deadline_beside_an_eighth_of_a_core` waits over 2 s in 4, and up to 3.5 s. | Open |
-| **A fault test was deleted because it failed:** `lifts_without_a_serial_from_a_near_console_*`. Disclosed. | It passed at 0.5.0. Seed 1 waits 1,146 ms, and the other 11 up to 917 ms. | Open |
-| **The quick seeds with unequal replicas lost their limit on waits.** The list called the replacement complete. | It passed even if all 40 seeds missed the deadline, and a miss ends a seed's faults early. Two missed, with 1,093 and 1,202 ms. | Open |
-| **The simulator's upgrades became cheaper,** so 2 expected failures of K50 pass. Not in the list. | The record takes 3 syncs instead of a snapshot's time. That models an upgrade between equal formats, and not the one from 0.5.0. | Open |
-| `resumed_replica_abstains_*` rose from 300 to 400 ms without need. Disclosed. | Its 32 runs take 201 to 229 ms. | Open |
-| Some expected failures also accept a safety violation. | `check_variants` and `first_seeds_with_*` need only one violation to be the deadline. `inputs_wait_at_most_200_ms_*` accepts any panic. | Open |
+| **K39 was removed, but only its test's seed passed.** | With seeds 0 to 7, `liars_that_abstain_keep_the_deadline_beside_an_eighth_of_a_core` waits over 2 s in 4, and up to 3.5 s. | K39 is listed again. The test runs all 8 seeds, as an expected failure. |
+| **A fault test was deleted because it failed:** `lifts_without_a_serial_from_a_near_console_*`. Disclosed. | It passed at 0.5.0. Seed 1 waits 1,146 ms, and the other 11 up to 917 ms. | A regression, in K55. It is an expected failure, and a passing test allows one seed 1.2 s. |
+| **The quick seeds with unequal replicas lost their limit on waits.** The list called the replacement complete. | It passed even if all 40 seeds missed the deadline, and a miss ends a seed's faults early. Two missed, with 1,093 and 1,202 ms. | At most 2 may miss it, by at most 500 ms. |
+| **The simulator's upgrades became cheaper,** so 2 expected failures of K50 pass. Not in the list. | The record takes 3 syncs instead of a snapshot's time. That models an upgrade between equal formats, and not the one from 0.5.0. | The tests of 300 and 500 ms have the earlier cost again. Random seeds keep the lower one. |
+| `resumed_replica_abstains_*` rose from 300 to 400 ms without need. Disclosed. | Its 32 runs take 201 to 229 ms. | Restored |
+| Some expected failures also accepted a safety violation. | `check_variants` and `first_seeds_with_*` needed only one violation to be the deadline. `inputs_wait_at_most_200_ms_*` accepted any panic. | They reject any other violation. |
 | `network_seed_9000000011_*` passes by its timing. | Variant 5 of 8 waits 1,300 ms. | K45 covers it. |
 
 ## Verdicts on the listed changes
 
-**Loosened, with a measured cause.** These are costs of the bounded ordering. No known issue lists those under 1 s.
+**Loosened.** These limits rose because the tests failed with the new ordering. No known issue lists those under 1 s.
 
 | Test | Old limit | New limit | Measured |
 |---|---|---|---|
 | `new_sessions_after_a_partition_*` | 1 s with the default settings | 1 s with `max_hop_ms = 60` | The default misses 1 s: a regression, in K45 |
 | `withheld_sets_cost_*` | 80 ms | 130 ms | 109 ms |
 | `slow_syncs_of_exactly_five_*`, with syncs of 20 ms | 90 and 130 ms | 170 and 210 ms | 142 and 150 ms |
+| `repairs_follow_each_other_*` | 300 ms | 350 ms | 309 ms, by its author. The cause is not traced. |
 | `liar_cannot_lengthen_ballot_timeouts_*` | 200 ms | 300 ms | 260 ms |
 | `limited_disks_and_two_faulty_replicas_*` | 850 ms | 900 ms | 872 ms in one of 24 runs; otherwise up to 827 |
 | `replica_fetches_withheld_sets_*` | 500 ms | 800 ms | 689 ms in one of 16 seeds; otherwise up to 176 |
@@ -45,7 +46,7 @@ Each list is by the author of the changes. This page is a check by a model that 
 
 - ordering: the deleted tests of `late_bound` and of the wait for a starved echo, the ballots and echoes that are counted, and the 3 schedules with a new precondition.
 - flow: the 2 unit tests of the window, and the unreadable upgrade record.
-- clients: all. The tests of the rear permit less, and the deleted ones tested a file that is gone.
+- clients: all. The tests of the rear permit less, the deleted ones tested a file that is gone, and the trial's memory score is now checked on the real program.
 - console and replay: all. The real 0.4.0 is no longer upgraded while it runs.
 - importer: all others.
 
@@ -74,6 +75,7 @@ The limit of 200 ms after a resumption is an expected failure. The lifts in an o
 |---|---|
 | K8, K12, K14 | Fixed, by reading their tests |
 | K66 | Fixed at round trips of 60 to 250 ms. At 300 ms a replica's sets are never included, even without liars, as in 0.5.0. |
+| K49, its simulated part | Fixed: 120 other seeds wait at most 902 ms. |
 | K28 | The command line now says which areas it has not checked. For a route, its exit status is still 0. |
 | K6 | Mitigated, and moved to the assumptions. The second history lasts until a device shows a certificate, and the test is still an expected failure. |
 | K36 | Not fixed. The fix of K8 makes every train wait for a dead area under its rear, which the guarantees list as a cost. |
@@ -89,4 +91,4 @@ The limit of 200 ms after a resumption is an expected failure. The lifts in an o
 
 - No test outside the simulator was run, and no old form was run on the old code, apart from the replica at 300 ms.
 - New tests were read only where they replace one. The new model checks, the ported seeded defects and the benchmarks' scenarios were not checked for strength.
-- Expected failures were not run to confirm their causes, apart from the two that the findings measure.
+- Expected failures were run only for the seeds, K39, the default longest hop and the limit of 200 ms.

@@ -11,7 +11,7 @@ Each has the strictest form that it ever had. One that fails is an expected fail
 | Seeds with unequal replicas | 1 s plus 12 hops and syncs; every lift had a serial | 1 s; lifts as in the other ranges | **Fail** |
 | `resumed_replica_abstains_*` | 300 ms from the first answer | Also 200 ms, in its own test | **Fails** in 16 of 32 runs |
 | 3 tests of 9 seeds in 40 variants | The first miss satisfied each | One test per seed, and seed 10000002059 again. Seed 2031171061 runs only its 2 variants that have failed. | **All 10 fail** |
-| Network seeds 9000000011 and 4900000014 | No test | Tests | **Fail:** 3 orderings for a restarted train; an upgrade's pause |
+| Network seeds 9000000011 and 4900000014 | No test | Tests, the second in 8 variants | **Fail:** 3 orderings for a restarted train; an upgrade's pause |
 | A network train without stored sessions | Not simulated | `train_without_stored_sessions_*` | **Fails** |
 | An overload of the links | 300,000 reports a second, or 1 s more to recover | Also 600,000 without that second | Passes |
 | `sets_that_one_outage_*` | Without the liars' claim of starvation | Also with it, as `short_outage_beside_liars_*` | Passes. It cannot require exclusions, since the ticks wait. |
@@ -21,7 +21,7 @@ Each has the strictest form that it ever had. One that fails is an expected fail
 
 | Test | Why | Replacement |
 |---|---|---|
-| `quick_subset_with_unequal_replicas_passes` | Seed 10000000010 misses the restored deadline. | `quick_subsets_with_unequal_replicas_and_distant_sites_*` has its 16 seeds and every other check. `first_seeds_with_unequal_replicas_keep_the_deadline` has the deadline. |
+| `quick_subset_with_unequal_replicas_passes` | Seed 10000000010 misses the restored deadline. | `quick_subsets_with_unequal_replicas_and_distant_sites_*` has its 16 seeds among 40, and every other check. Two may miss the deadline, by at most 500 ms. `first_seeds_with_unequal_replicas_keep_the_deadline` has the deadline. |
 
 ## Not restored
 

@@ -3,8 +3,8 @@
 use vumara_simulator::{
     AREA_UPGRADE_SEED_OFFSET, Check, EXHAUSTION_SEED_OFFSET, Effect, FIRST_AREA_SEED,
     FIRST_CHANGE_SEED, FIRST_DISTANT_SEED, FIRST_SWITCH_SEED, FIRST_UNEQUAL_SEED,
-    FIRST_UPGRADE_SEED, MIN_FAULTY_TICK_COUNT, interleave_seeds, run_campaign, run_seed,
-    run_seed_variant,
+    FIRST_UPGRADE_SEED, MILLISECOND, MIN_FAULTY_TICK_COUNT, Report, interleave_seeds, run_campaign,
+    run_seed, run_seed_variant,
 };
 
 const CHANGE_EFFECTS: [Effect; 4] = [
@@ -120,14 +120,36 @@ fn list_quick_seeds(first_seed: u64) -> impl Iterator<Item = u64> + Send {
 #[test]
 fn quick_subsets_with_unequal_replicas_and_distant_sites_fail_no_check_but_the_deadline() {
     let seeds = list_quick_seeds(FIRST_UNEQUAL_SEED).chain(list_quick_seeds(FIRST_DISTANT_SEED));
-    let mut counts = run_campaign(seeds, 2, |_, _| {}).failure_counts;
-    counts.remove(&Check::Deadline);
-    assert_eq!(counts, Default::default());
+    let summary = run_campaign(seeds, 2, |_, _| {});
+    // A miss ends the faults of its seed, so many misses would leave the other checks idle.
+    assert!(summary.failed_seeds.len() <= 2, "{summary}");
+    for seed in summary.failed_seeds {
+        let report = run_seed(seed);
+        assert_only_deadline_is_violated(&report);
+        let wait_us = report.max_counted_wait_us;
+        assert!(
+            wait_us <= 1_500 * MILLISECOND,
+            "seed={seed} wait_us={wait_us}"
+        );
+    }
+}
+
+/// Its message differs from that of a missed deadline, so no expected failure accepts another violation.
+fn assert_only_deadline_is_violated(report: &Report) {
+    for violation in &report.violations {
+        assert!(
+            violation.check == Check::Deadline,
+            "seed={} {violation}",
+            report.seed
+        );
+    }
 }
 
 fn check_first_seeds(first_seed: u64) {
     for seed in list_quick_seeds(first_seed).chain(first_seed + 16..first_seed + 100) {
-        assert_eq!(run_seed(seed).violations, [], "seed={seed}");
+        let report = run_seed(seed);
+        assert_only_deadline_is_violated(&report);
+        assert_eq!(report.violations, [], "seed={seed}");
     }
 }
 
@@ -266,8 +288,9 @@ fn check_variants(seed: u64) {
 
 fn check_variant_range(seed: u64, variants: std::ops::Range<u64>) {
     for variant in variants {
-        let violations = run_seed_variant(seed, variant).violations;
-        assert_eq!(violations, [], "variant={variant}");
+        let report = run_seed_variant(seed, variant);
+        assert_only_deadline_is_violated(&report);
+        assert_eq!(report.violations, [], "variant={variant}");
     }
 }
 

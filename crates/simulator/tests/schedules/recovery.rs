@@ -197,19 +197,22 @@ fn resumed_replica_abstains_from_few_ticks_beyond_its_stop() {
         assert!(report.max_recovery_us <= 825 * MILLISECOND, "{report:?}");
         // This counts from the first answer of E, which precedes the open ticks if its own vote decides one.
         assert!(
-            report.max_counted_wait_us <= 400 * MILLISECOND,
+            report.max_counted_wait_us <= 300 * MILLISECOND,
             "{report:?}"
         );
     });
 }
 
 #[test]
-#[should_panic(expected = "left == right")]
+#[should_panic(expected = "limit_ms=200")]
 fn inputs_wait_at_most_200_ms_from_the_first_answer_of_a_resumed_replica() {
-    check_seeds(0..32, |index| {
+    for index in 0..32 {
         let wait_us = resume_needed_replica(index).max_counted_wait_us;
-        assert!(wait_us <= 200 * MILLISECOND, "wait_us={wait_us}");
-    });
+        assert!(
+            wait_us <= 200 * MILLISECOND,
+            "wait_us={wait_us} limit_ms=200"
+        );
+    }
 }
 
 /// X and Y also claim to be starved, so the ticks wait for the outage's end.

@@ -127,8 +127,19 @@ fn liars_cannot_hide_a_replica_with_a_quarter_of_a_core() {
     check_waits(Case { attack, ..ATTACK }, 1_000);
 }
 
+/// About half of the seeds miss it.
 #[test]
+#[should_panic(expected = "waits_ms")]
 fn liars_that_abstain_keep_the_deadline_beside_an_eighth_of_a_core() {
     let attack = Some(PeerFault::Obstruction(Some(Obstruction::Abstentions)));
-    check_waits(Case { attack, ..CRASH }, 1_000);
+    for seed in 0..8 {
+        check_waits(
+            Case {
+                seed,
+                attack,
+                ..CRASH
+            },
+            1_000,
+        );
+    }
 }
