@@ -105,3 +105,45 @@ fn attacks_are_bounded_beside_a_stalling_and_a_distant_replica() {
 fn attacks_are_bounded_at_a_round_trip_of_300_ms() {
     check_attacks(Placement::OneRemote, 1_500);
 }
+
+/// A search found this script.
+#[test]
+#[should_panic(expected = "missed the deadline")]
+fn claimed_restarts_and_abstentions_keep_the_deadline_beside_a_distant_replica() {
+    use vumara_adversary::peer::script::{Content, Move, Script, Ticks, Time};
+    use vumara_protocol::ReplicaMask as Roles;
+    let (first_liar, second_liar, liars) =
+        (Roles(0b010_0000), Roles(0b100_0000), Roles(0b110_0000));
+    let mut script = Script::new(&[
+        Move {
+            ticks: Ticks::PeriodEnd,
+            ..Move::new(first_liar, Content::Set, Roles(0b0_0111), Time::Measured(0))
+        },
+        Move::new(
+            second_liar,
+            Content::Abstention(8),
+            Roles(0b1_1111),
+            Time::Measured(25),
+        ),
+        Move::new(
+            liars,
+            Content::Yes(1, first_liar.complement()),
+            Roles(0b0_0001),
+            Time::Measured(190),
+        ),
+        Move::new(
+            liars,
+            Content::Relay(Roles(0b011_0000)),
+            Roles(0b1_0000),
+            Time::Maximum(199),
+        ),
+    ]);
+    (script.rotates, script.restarts, script.period_ticks) = (false, true, 2);
+    script.heartbeats.clock_offset_ticks = -1;
+    for seed in [6_327_369_371_364_857_298].into_iter().chain(0..32) {
+        let wait_us = Placement::OneDistant
+            .run_attack(seed, PeerFault::Script(script))
+            .wait_us;
+        assert!(wait_us <= SECOND, "missed the deadline: wait_us={wait_us}");
+    }
+}
