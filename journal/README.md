@@ -152,9 +152,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [last-check](last-check.md): the record, the fault matrix and the seeds on the last code of 0.5.0.
 - [concurrent-checks](concurrent-checks.md): how `.ci/run` runs its steps and tests concurrently.
 - [flaky-tests](flaky-tests.md): tests that failed by chance, and their causes.
-- [changed-tests/harness](changed-tests/harness.md): the tests of the deadline that were restored, and which of them failed.
-- [changed-tests/clients](changed-tests/clients.md): the tests that asserted a permission under a lapsed rear, or service after a restore.
-- [changed-tests/ordering](changed-tests/ordering.md): the tests that the bounded ordering relaxed or replaced.
+- [changed-tests](changed-tests/README.md): the tests that changed since 0.5.0, and an independent check of them.
 - [check-of-changed-tests](check-of-changed-tests.md): an independent check of the tests that changed since 8392d80.
 - [compiler-defect](compiler-defect.md): a wrong count that only release builds showed.
 - [leads-of-the-tools](leads-of-the-tools.md): which suspected faults of the audit, status, importers and load generator were real.

@@ -1,6 +1,6 @@
 # The tests that changed since 0.5.0
 
-Each list is by the author of the changes. This page is a check by a model that wrote none of them. It read every removed or changed test line from 0053cc90 to 16ea7e81, and ran doubtful simulator tests in their old form or with other seeds.
+Each list is by the author of the changes. This page is a check by a model that wrote none of them. It read every removed or changed test line from 0053cc90 to b174308d, and ran doubtful simulator tests in their old form or with other seeds.
 
 | List | Subject |
 |---|---|
