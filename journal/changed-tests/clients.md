@@ -32,3 +32,5 @@ Each new form permits less than the old one.
 | Python: `test_connection_subscribes_after_its_first_nonce`, `test_documented_frames` | `kinds` is 5. | It is 13, with the bit for a History. |
 
 `no_trial_and_no_listener_outlives_its_owner` no longer expects an `oom_score_adj` of 1000 for its trial, which is a shell's `sleep`. The program now sets that itself, and `trial_offers_itself_to_the_out_of_memory_killer` checks it on the real one.
+
+`test_a_train_keeps_its_session_and_permission_through_an_upgrade` renews its sensors' reports before its last request. They expire after 60 s, which the upgrade exceeded at a load of 230. Its assertions are the same.

@@ -147,7 +147,7 @@ def test_a_train_keeps_its_session_and_permission_through_an_upgrade(tmp_path):
 
         config = load_cluster(cluster.directory)
         client.wait_until(lambda: client.cluster == config, TIMEOUT_S)
-        assert request_path(client, train, [0, 2, 4]) == [0, 2, 4]
+        assert report_and_request_path(client, train, [0, 2, 4]) == [0, 2, 4]
         assert train.certificate.answer.session == earlier.answer.session
         assert earlier.verify_proofs(config)
         # The answer needs only 5 replicas.

@@ -319,6 +319,7 @@ def test_reply_to_a_repetition_is_adopted_if_only_equal_requests_follow(
         train.poll_transmission()
     certify_input(train, encode_reply(), sent=repetition, height=14)
     assert get_permitted_segments(train) == expected
+    assert train.reply.authority[2].is_stopped == (expected != PATH)
     mock.clock.now_ms += 1_000
     assert get_permitted_segments(train) == []
 

@@ -265,7 +265,7 @@ class Train(BaseTrain):
             super()._handle_superseded_answer(answered, answer)
             return
         self._reply_height = answer.height
-        reply = decode_value(TrainReply, answer.decision)
+        self.reply = reply = decode_value(TrainReply, answer.decision)
         self.permission.apply_reply(reply, self._equal_repetition[1])
         self._apply_occupations()
 

@@ -19,6 +19,7 @@ from support import Cluster, require, run_case
 
 SECTOR_BYTES, PAYLOAD_BYTES = 512, 488
 STATEMENTS_TAG, ECHO_TAG, VOTES_TAG = 6, 0, 2
+SET_ENTRY_TAG = 1
 
 
 def decompress_write(payload: bytes) -> bytes:
@@ -75,7 +76,7 @@ def read_votes(data_directory: Path, signer: int) -> set[tuple[int, int, int, bo
                 offset += 10
                 if tag == ECHO_TAG:
                     for _ in range(7):
-                        offset += 1 + 32 * record[offset]
+                        offset += 1 + 32 * (record[offset] == SET_ENTRY_TAG)
                 elif tag == VOTES_TAG:
                     ballot, yes, no = record[offset : offset + 3]
                     offset += 3
