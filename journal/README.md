@@ -153,6 +153,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [concurrent-checks](concurrent-checks.md): how `.ci/run` runs its steps and tests concurrently.
 - [flaky-tests](flaky-tests.md): tests that failed by chance, and their causes.
 - [changed-tests](changed-tests/README.md): the tests that changed since 0.5.0, and an independent check of them.
+- [check-of-0.6](check-of-0.6.md): an independent check of 0.6.0 on processes, under faults.
 - [check-of-changed-tests](check-of-changed-tests.md): an independent check of the tests that changed since 8392d80.
 - [compiler-defect](compiler-defect.md): a wrong count that only release builds showed.
 - [leads-of-the-tools](leads-of-the-tools.md): which suspected faults of the audit, status, importers and load generator were real.
