@@ -34,3 +34,5 @@ Each new form permits less than the old one.
 `no_trial_and_no_listener_outlives_its_owner` no longer expects an `oom_score_adj` of 1000 for its trial, which is a shell's `sleep`. The program now sets that itself, and `trial_offers_itself_to_the_out_of_memory_killer` checks it on the real one.
 
 `test_a_train_keeps_its_session_and_permission_through_an_upgrade` renews its sensors' reports before its last request. They expire after 60 s, which the upgrade exceeded at a load of 230. Its assertions are the same.
+
+**Relaxed:** `power_loss_without_syncs_is_a_violation` needed a violation in the history. The replicas can now stop for the fork before they contradict an answer, as in one run, so it also accepts that 3 of them have logged that stop.

@@ -162,7 +162,15 @@ fn power_loss_without_syncs_is_a_violation() {
     ));
     let report = workspace.collect_report(workspace.build_run_command());
     assert!(get_number(&report["replicas"][0]["dropped_write_count"]) > 0.0);
-    assert!(get_number(&report["check"]["violation_count"]) > 0.0);
+    // A client's certificate can stop the replicas before they have contradicted it.
+    let mut entries = std::fs::read_dir(workspace.get_path("work")).unwrap();
+    let directory = entries.next().unwrap().unwrap().path();
+    let has_stopped = |index: &usize| {
+        let log = std::fs::read_to_string(directory.join(format!("replica-{index}.log")));
+        log.unwrap().contains("the history has forked")
+    };
+    let stopped_count = (0..7).filter(has_stopped).count();
+    assert!(get_number(&report["check"]["violation_count"]) > 0.0 || stopped_count >= 3);
 }
 
 #[test]
