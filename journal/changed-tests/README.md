@@ -1,6 +1,6 @@
 # The tests that changed since 0.5.0
 
-Each list is by the author of the changes. This page is a check by a model that wrote none of them. It read every removed or changed test line from 0053cc90 to b174308d, and ran doubtful simulator tests in their old form or with other seeds.
+Each list is by the author of the changes. This page is a check by a model that wrote none of them. It read every removed or changed test line from 0053cc90 to 07aacd56, and ran doubtful simulator tests in their old form or with other seeds.
 
 | List | Subject |
 |---|---|
@@ -42,11 +42,13 @@ Each list is by the author of the changes. This page is a check by a model that 
 
 `found_routes_cross_the_borders_of_cologne` is also looser with the default options: 150 crossings instead of 200. It keeps 200 without merging.
 
+`power_loss_without_syncs_is_a_violation` is looser for a valid reason: it also accepts that 3 replicas stop for the fork. It still shows that answers were lost, but such a run no longer shows that the checker finds the loss.
+
 **Follow an intended change of behaviour.**
 
 - ordering: the deleted tests of `late_bound` and of the wait for a starved echo, the ballots and echoes that are counted, and the 3 schedules with a new precondition.
 - flow: the 2 unit tests of the window, and the unreadable upgrade record.
-- clients: all. The tests of the rear permit less, the deleted ones tested a file that is gone, and the trial's memory score is now checked on the real program.
+- clients: all. The tests of the rear permit less, the deleted ones tested a file that is gone, and the trial's memory score is now checked on the real program. Renewing the reports in `test_changes.py` changes no assertion.
 - console and replay: all. The real 0.4.0 is no longer upgraded while it runs.
 - importer: all others.
 
@@ -61,6 +63,7 @@ Besides those under the findings:
 | `timeout_that_liars_extended_in_an_outage_*` requires a timeout under 50 ms afterwards, instead of a hop bound under 10 ms. | Another quantity; the limit on the wait is unchanged. |
 | The history checker accepts a closure as not in force beside a passage, and rejects it as in force. | Follows the rule of version 6. |
 | The simulator leaves a radio's silences out of a wait. | Applies only to the new tests with radios. |
+| The log parser of `old_disk_votes_twice.py` skips a digest only after the tag of a set. | Follows the format, since a pending entry has none. |
 | Tests of the current rules run version 6 instead of 5. Those with a list of versions keep 5. | Follows the format. |
 | Renamed types, fields and versions; one more slow test in `.config/nextest.toml`; throttles that scenarios had only as comments | Harmless |
 
