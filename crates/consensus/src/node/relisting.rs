@@ -9,6 +9,10 @@ use vumara_protocol::InputList;
 
 impl Node {
     pub(super) fn relist_early(&mut self, now: Micros) {
+        // A roster that shares its reports has sets so large that decoding them again slows the ticks further.
+        if self.lister.pool.share.is_some() {
+            return;
+        }
         let max_hop = self.clock.get_max_hop();
         let min_waiting_time = (5 * self.clock.hop_bound).clamp(max_hop / 3, max_hop * 3 / 4);
         if self.get_waiting_time(now) >= min_waiting_time && !self.lister.is_overloaded() {
