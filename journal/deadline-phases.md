@@ -44,3 +44,19 @@ Liars can always force about 4 times `max_hop_ms`, so the typical wait beside th
 
 **Overload is worse with both changes.** `overload_17x` answered 21.3x with flow control alone, and 13.1x in one run with both. Requests then waited 1,390 ms, and inputs 2,432 ms before the overload began.
 The cause was not isolated. The candidates are the ordering's early relisting, which decodes large sets again, and the ticks of 64 ms at the capacity, which were chosen in simulation.
+
+## The collapse at 32x
+
+With both changes, `pause_32x` waited 12,759 and 14,700 ms on a contended machine. The likely cause is that one slow tick starts the early relisting, which decodes every open set again on the ordering thread, and so keeps the ticks slow.
+
+| Variant | Longest wait, ms | Machine |
+|---|---|---|
+| Skipping sets of over 8,192 inputs | 2,536 | Contended |
+| No early relisting | 335, 344, 285 | Quiet, alternating with 0.5.0: 392, 316, 317 |
+| That, without the ticks of 64 ms | 383, 326, 384 | The same |
+| **None for a roster that shares its reports,** from 200,000 devices on | 368, 326, 338 | Quiet, alternating with 0.5.0: 348, 353, 325 |
+
+The unchanged code did not run on the quiet machine, so the contention's part in the 14 s is unknown. Such a roster loses the early relisting's gain: beside liars, an input at a period's end can take a second slow ordering.
+The overload and `direct_3x`, which took 235 and 514 ms on the contended machine, were not measured again.
+
+`slow_attack` is still missed, with 1,281 to 1,387 ms against 510 to 551. Requests alone take up to 980 ms, so the liars seem to force the whole schedule once the throttled replica is late. That was not traced.
