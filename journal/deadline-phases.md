@@ -54,7 +54,10 @@ With both changes, `pause_32x` waited 12,759 and 14,700 ms on a contended machin
 | Skipping sets of over 8,192 inputs | 2,536 | Contended |
 | No early relisting | 335, 344, 285 | Quiet, alternating with 0.5.0: 392, 316, 317 |
 | That, without the ticks of 64 ms | 383, 326, 384 | The same |
-| **None for a roster that shares its reports,** from 200,000 devices on | 368, 326, 338 | Quiet, alternating with 0.5.0: 348, 353, 325 |
+| **None for a large roster** | 368, 326, 338 | Quiet, alternating with 0.5.0: 348, 353, 325 |
+
+The limit was first 200,000 devices. That failed the simulator's test of a near console's lifts, with 390,000, so it is now 524,288. The benchmarks ran with the first limit, and none has a roster between the two.
+Where the cost begins to exceed the gain was not measured.
 
 The unchanged code did not run on the quiet machine, so the contention's part in the 14 s is unknown. Such a roster loses the early relisting's gain: beside liars, an input at a period's end can take a second slow ordering.
 The overload and `direct_3x`, which took 235 and 514 ms on the contended machine, were not measured again.

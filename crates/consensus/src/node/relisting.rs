@@ -7,10 +7,12 @@ use crate::tick::Tick;
 use crate::timing::{MAX_LEAD_TICKS, PERIOD_TICKS};
 use vumara_protocol::InputList;
 
+/// A larger roster has sets so large that decoding them again slows the ticks further.
+const MAX_DEVICE_COUNT: u32 = 1 << 19;
+
 impl Node {
     pub(super) fn relist_early(&mut self, now: Micros) {
-        // A roster that shares its reports has sets so large that decoding them again slows the ticks further.
-        if self.lister.pool.share.is_some() {
+        if self.identity.cluster.roster.device_count() > MAX_DEVICE_COUNT {
             return;
         }
         let max_hop = self.clock.get_max_hop();
